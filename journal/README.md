@@ -230,6 +230,7 @@ Older entries use older names: *desk* is now the dispatcher, *office* the leader
 | [thousand-machines](runs/thousand-machines.md) | the brief's story on 1,000 machines, and the lost zone and power cuts with quorums | stands |  |
 | [baseline](runs/baseline.md) | the version from which tuning began, `cd13f83` | a record |  |
 | [cost-of-version-9](runs/cost-of-version-9.md) | what the first fixes of version 9 cost | a record |  |
+| [against-format-9](runs/against-format-9.md) | the present version in turn with `f716d47a` and etcd, on a quiet machine | a measurement |  |
 | [what-gives-way-first](runs/what-gives-way-first.md) | what would break at ten times the size | older than heartbeats and paced granting |  |
 | [an-hour-under-faults](runs/an-hour-under-faults.md) | the soak | a record |  |
 | [one-machine](runs/one-machine.md) | every measurement on one machine, against its target | a record |  |

@@ -1,0 +1,66 @@
+# Against the release of format 9, on a quiet machine
+
+We ran `f716d47a` and the present version in turn, three times each, on a VM of 32 AMD EPYC cores that ran nothing else. Its host had other tenants, and each section had a fresh VM.
+Every run is here, in order, and none was repeated. Times are in ms unless stated.
+
+**The two versions did not do the same work in the lab.** `f716d47a` has no `--positions` or `--spread`, so it ran without them, and the present version ran with `--positions quorum`.
+Each used its own lab and client, with the same workload file and seed. Everything was built without cgo, and ran over loopback without TLS.
+
+## The cost of serving
+
+The present version is `404742ec`. All twelve runs of the lab passed, lost no lease and sent no request late. In each turn the VM's cores waited 1, 18 and 2 s for their host under `f716d47a`, and 11, 11 and 3 s under the present version.
+
+| | `f716d47a` | `404742ec` |
+|---|---|---|
+| an idle server: cores | 0.081, 0.100, 0.091 | 0.034, 0.045, 0.037 |
+| `steady.yaml`, riding: servers' cores | 2.82, 3.06, 2.81 | 2.36, 2.59, 2.56 |
+| renewals' median | 2.3, 2.5, 2.4 | 2.4, 2.5, 2.5 |
+| renewals' p99 | 8.7, 4.6, 4.3 | 4.9, 4.8, 4.7 |
+| writes' p99 | 14.1, 10.0, 9.2 | 11.9, 12.9, 12.9 |
+| longest wait | 34, 20, 40 | 28, 40, 62 |
+| a server's memory, MB | 600, 593, 593 | 664, 649, 663 |
+| the same with counted packets of 1,500 bytes: the busier follower's packets in, thousands a second | 34.0, 34.6, 33.9 | 31.3, 32.2, 32.3 |
+| the other follower's | 33.6, 34.6, 33.8 | 31.1, 29.1, 30.3 |
+| the leader's | 16.1, 17.3, 16.5 | 14.3, 13.6, 13.9 |
+| servers' cores | 2.94, 3.60, 3.47 | 2.56, 3.11, 2.86 |
+| peak writes, thousands a second | 381, 328, 351 | 347, 286, 345 |
+| their p99 | 71, 77, 72 | 73, 99, 67 |
+| the longest heartbeat meanwhile | 51, 54, 59 | 48, 48, 47 |
+
+**The peak has not risen.** It was lower in each of the three turns, though the ranges overlap. We took the server with the fewest packets for the leader.
+
+```
+make build drivers && CGO_ENABLED=0 go build -o bin/peak ./verify/peak
+bin/peak
+bin/tenure-lab run workloads/bench/steady.yaml --style riding --sample 100 --positions quorum
+sed 's/^duration_s.*/duration_s: 8/
+     s/^timeline.*/timeline: [{at_s: 7.9, do: lose_packets, target: [s1], from: [servers], percent: 1, for_s: 0.01}]/' workloads/bench/steady.yaml > packets.yaml
+sudo bin/tenure-lab run packets.yaml --style riding --sample 100 --positions quorum
+```
+
+The brief fault in `packets.yaml` is there only because it makes the lab limit packets to 1,500 bytes, and count them.
+The idle servers are three of four cores each, with no node. Their figure is the mean of their time in `/proc/PID/stat`, over 8 s that began 3 s after `tenure cluster init`.
+
+## etcd's API
+
+These runs were part of the same turns. The present `etcd-load` called all three systems, for 1.5 s a row, with servers of four cores and 20 cores for the callers. etcd is 3.7.5.
+Each of Tenure's nodes held one shard, and none lost it. With 2,000 nodes or more Tenure [gives this API a third of its cores](../../docs/use/etcd.md), so the last column is what a real fleet would see.
+
+| | etcd | `f716d47a`, 100 nodes | `404742ec`, 100 nodes | `404742ec`, 2,000 nodes |
+|---|---|---|---|---|
+| puts from 256 callers, thousands a second | 31.1, 30.9, 30.8 | 23.3, 22.9, 23.0 | 32.2, 30.2, 32.9 | 23.0, 22.6, 23.2 |
+| transactions, likewise | 24.8, 25.1, 28.5 | 23.1, 22.7, 22.4 | 29.3, 26.2, 29.8 | 22.5, 22.4, 22.5 |
+| gets, likewise | 65.5, 72.9, 79.6 | 30.6, 30.7, 30.6 | 88.4, 90.9, 95.7 | 50.7, 50.7, 51.1 |
+| keep-alives, likewise | 70.6, 71.1, 72.8 | 77.5, 72.8, 76.7 | 74.8, 89.7, 80.0 | 74.4, 73.4, 75.4 |
+| ranges of 1,000 from 16 callers, thousands a second | 1.77, 2.03, 2.08 | 0.85, 0.82, 0.83 | 3.26, 3.43, 3.20 | 2.70, 2.69, 2.77 |
+| gets of 100 KB, likewise | 8.45, 8.90, 9.21 | 1.99, 1.97, 1.97 | 7.22, 7.54, 7.27 | 6.89, 6.78, 6.98 |
+| the first 10 of 100,000 keys: median | 16.6, 14.5, 8.2 | 34, 47, 40 | 0.7, 0.7, 0.7 | 0.9, 0.9, 0.8 |
+| from a put to a follower's watcher: median | 1.5, 1.3, 1.3 | 15.0, 14.8, 14.8 | 1.6, 1.4, 1.4 | 1.8, 1.9, 1.5 |
+| 100 keep-alives on a stream: median | 1.2, 0.9, 0.9 | 7.5, 8.8, 7.9 | 2.9, 2.9, 2.6 | 3.4, 3.4, 2.9 |
+
+```
+table() { taskset -c 12-31 bin/etcd-load table --each 1500ms --only 'x256|x16|100.keep|watcher|first' "$@"; }
+table --tenure PATH/TO/tenure
+table --system etcd
+table --nodes 2000
+```

@@ -37,12 +37,13 @@ type application struct {
 
 	mu        sync.Mutex
 	confirmed map[*shard][]confirmation
-	lost      map[int64]bool
+	led       map[*shard][]*spell
+	lost      map[int64]bool // Those that have been counted, or given up by order.
 }
 
 // startApplication has one writer for each shard, through HAProxy. It returns once all of them write.
 func (s *site) startApplication(ctx context.Context) (*application, error) {
-	a := &application{site: s, confirmed: map[*shard][]confirmation{}, lost: map[int64]bool{}}
+	a := &application{site: s, confirmed: map[*shard][]confirmation{}, led: map[*shard][]*spell{}, lost: map[int64]bool{}}
 	a.ctx, a.stop = context.WithCancel(ctx)
 	for _, sh := range s.shards {
 		go a.keepWriting(sh, sh.proxyAddress(), nil)
@@ -125,9 +126,16 @@ func (a *application) awaitRecovery(ctx context.Context) error {
 
 func (a *application) writesSince(since time.Time) error {
 	for _, sh := range a.site.shards {
-		if !slices.ContainsFunc(a.confirmations(sh), func(c confirmation) bool { return c.by == nil && c.sent.After(since) }) {
-			return fmt.Errorf("%s confirms no write through HAProxy", sh.name)
+		if err := a.writeSince(sh, since); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+func (a *application) writeSince(sh *shard, since time.Time) error {
+	if !slices.ContainsFunc(a.confirmations(sh), func(c confirmation) bool { return c.by == nil && c.sent.After(since) }) {
+		return fmt.Errorf("%s confirms no write through HAProxy", sh.name)
 	}
 	return nil
 }
@@ -153,15 +161,29 @@ func (a *application) countLost(ctx context.Context) (lost int, err error) {
 		if err := eventually(ctx, func() (err error) { written, err = sh.written(ctx); return err }); err != nil {
 			return lost, err
 		}
-		slices.Sort(written)
-		for _, c := range confirmed {
-			if _, found := slices.BinarySearch(written, c.n); !found && !a.lost[c.n] {
-				a.lost[c.n] = true
-				lost++
-			}
-		}
+		lost += a.noteLost(confirmed, written)
 	}
 	return lost, nil
+}
+
+func (a *application) noteLost(confirmed []confirmation, written []int64) (lost int) {
+	slices.Sort(written)
+	for _, c := range confirmed {
+		if _, found := slices.BinarySearch(written, c.n); !found && !a.lost[c.n] {
+			a.lost[c.n] = true
+			lost++
+		}
+	}
+	return lost
+}
+
+// giveUpAllBut excuses the confirmed writes that a replica lacks now, and no others.
+func (a *application) giveUpAllBut(ctx context.Context, r *replica) error {
+	written, err := r.written(ctx)
+	if err == nil && a.noteLost(a.confirmations(r.shard), written) == 0 {
+		return fmt.Errorf("%v lacks no confirmed write, so the story is void", r)
+	}
+	return err
 }
 
 func (s *shard) written(ctx context.Context) ([]int64, error) {
@@ -171,7 +193,11 @@ func (s *shard) written(ctx context.Context) ([]int64, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn, err := s.site.engine.dial(ctx, primary.address())
+	return primary.written(ctx)
+}
+
+func (r *replica) written(ctx context.Context) ([]int64, error) {
+	conn, err := r.site.engine.dial(ctx, r.address())
 	if err != nil {
 		return nil, err
 	}

@@ -24,13 +24,18 @@ type faultsCommand struct {
 	Count   int      `default:"200" help:"How many faults."`
 	Seed    uint64   `default:"1" help:"Chooses the faults, their shards and their lengths."`
 	Only    []string `help:"Draw from these kinds alone."`
+	Each    bool     `help:"Cause each kind once, in a random order, in place of --count."`
+	Orders  bool     `help:"Add the kinds in which an operator takes part: can-stop, never-zone, accept-loss and restore."`
 	Control bool     `help:"Give Tenure no quorum, and succeed only if the rig then finds a lost write."`
 }
+
+const timeOfDay = "15:04:05.000"
 
 // A blow is one fault at a shard that is whole. What it leaves broken is mended after a random time.
 type blow struct {
 	*site
 	ctx                     context.Context
+	app                     *application
 	primary, standby, third *replica
 }
 
@@ -87,8 +92,14 @@ var outages = map[string]func(blow) error{
 	"outage-ends-but-for-one": func(b blow) error { return b.inOutage(b.endOutageButForPrimary) },
 }
 
+// inOutage fails unless every shard confirms a write once its lease would have lapsed. Nothing can be granted or resumed by then.
 func (b blow) inOutage(fault func() error) error {
-	return inOrder(func() error { return lose(b.coordinators...) }, func() error { time.Sleep(b.TTL + rand.N(b.TTL)); return fault() })
+	return inOrder(
+		func() error { return b.mend(b.ctx) }, // A lease that the last fault has just ended may have no sponsors yet.
+		func() error { return lose(b.coordinators...) },
+		func() error { time.Sleep(b.TTL + rand.N(b.TTL)); return b.app.awaitWrites(b.ctx) },
+		fault,
+	)
 }
 
 // endOutageButForPrimary leaves the primary reaching its standbys and the application, and no coordinator.
@@ -143,7 +154,7 @@ func (b blow) withThirdBehind(fault func() error) error {
 	return inOrder(
 		func() error { return b.third.machine.cutOff(reached...) },
 		func() error { time.Sleep(50*time.Millisecond + rand.N(time.Second)); return fault() },
-		func() error { time.Sleep(b.TTL + 7*time.Second); return nil }, // A replica that does not answer is waited for for 5 s.
+		func() error { time.Sleep(b.TTL + replicaWait); return nil },
 	)
 }
 
@@ -164,6 +175,9 @@ func (b blow) putOldDiskBack() error {
 func (c *faultsCommand) Run(ctx context.Context) (err error) {
 	if c.Failsafe {
 		maps.Copy(faults, outages)
+	}
+	if c.Orders {
+		maps.Copy(faults, orders)
 	}
 	kinds := slices.Sorted(maps.Keys(faults))
 	for _, kind := range c.Only {
@@ -189,10 +203,18 @@ func (c *faultsCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	app.bypassProxy()
+	app.watchRoles()
 
 	random, ran := rand.New(rand.NewPCG(c.Seed, 0)), map[string]int{}
+	if c.Each {
+		c.Count = len(kinds)
+		random.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
+	}
 	for i := range c.Count {
-		kind := kinds[random.IntN(len(kinds))]
+		kind := kinds[i%len(kinds)]
+		if !c.Each {
+			kind = kinds[random.IntN(len(kinds))]
+		}
 		lost, err := app.suffer(ctx, fmt.Sprint(i+1, " ", kind), faults[kind], random)
 		switch ran[kind]++; {
 		case err != nil:
@@ -220,12 +242,14 @@ func (a *application) suffer(ctx context.Context, title string, fault func(blow)
 		return 0, err
 	}
 	began := time.Now()
-	fmt.Fprintf(os.Stderr, "%s %s, at %v, for %.1f s: ", began.Format("15:04:05.000"), title, primary, lasts.Seconds())
+	fmt.Fprintf(os.Stderr, "%s %s, at %v, for %.1f s: ", began.Format(timeOfDay), title, primary, lasts.Seconds())
 	defer func() {
 		fmt.Fprintf(os.Stderr, "no write for %.2f s, and %d lost\n", a.longestGap(began).Seconds(), lost)
 	}()
 	err = inOrder(
-		func() error { return fault(blow{s, ctx, primary, primary.others()[first], primary.others()[1-first]}) },
+		func() error {
+			return fault(blow{s, ctx, a, primary, primary.others()[first], primary.others()[1-first]})
+		},
 		func() error { time.Sleep(lasts); return s.mend(ctx) },
 		func() error { return a.awaitRecovery(ctx) },
 		func() error { lost, err = a.countLost(ctx); return err },
@@ -246,11 +270,16 @@ func (a *application) judge(ran map[string]int) error {
 		if err != nil {
 			return err
 		}
-		if tokens == 0 {
-			return fmt.Errorf("%s confirmed no write under a known token, so the run is void", sh.name)
+		spells := a.spells(sh)
+		if err := oneRoleAtATime(spells); err != nil {
+			return err
+		}
+		if tokens == 0 || len(spells) == 0 {
+			return fmt.Errorf("%s confirmed no write under a known token, or was never seen to have a primary, so the run is void", sh.name)
 		}
 		reigns += tokens
 	}
-	fmt.Printf("%d faults, %d tokens and %d confirmed writes. None was lost, and no two primaries confirmed at once.\n", count, reigns, writes)
+	fmt.Printf("%d faults, %d tokens and %d confirmed writes. %d were given up by order, none was lost, and no shard had two primaries.\n",
+		count, reigns, writes, len(a.lost))
 	return nil
 }

@@ -4,7 +4,7 @@
 // after `make build`:
 //
 //	go run ./verify/databases compare redis    how long writes stop, under Tenure and under the database's usual manager
-//	go run ./verify/databases faults redis     random faults under load, which must lose no confirmed write
+//	go run ./verify/databases faults redis     random faults under load, which must lose no confirmed write and make no second primary
 //	go run ./verify/databases rest redis       what one `tenure hold` costs with many shards
 //	go run ./verify/databases crowd redis      many promotions at once, when the machine that leads every shard is lost
 //

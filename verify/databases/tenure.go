@@ -74,7 +74,7 @@ func (t *tenure) quorum(s *shard) string {
 	for _, r := range s.replicas {
 		members = append(members, r.machine.name)
 	}
-	return " copies=2 members=" + strings.Join(members, ",")
+	return fmt.Sprint(" copies=", copies, " members=", strings.Join(members, ","))
 }
 
 func (t *tenure) programs(m *machine) []program {

@@ -3,6 +3,8 @@
 package e2e
 
 import (
+	"cmp"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -10,6 +12,12 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+)
+
+// verify/packaging gives these.
+var (
+	installedProgram = flag.String("pages.program", "", "an installed tenure to follow the pages with, in place of this build")
+	installedDeploy  = flag.String("pages.deploy", "", "the folder that has its haproxy.cfg")
 )
 
 // retrying is a reader's patience: it runs a command until its output matches a pattern.
@@ -50,10 +58,10 @@ func followPage(t *testing.T, page string, sequel ...string) {
 	}
 	checkout := must(os.MkdirTemp("", "tenure-page-"))
 	t.Cleanup(func() { check(t, os.RemoveAll(checkout)) })
-	const prepare = `mkdir bin; cp "$1" bin/tenure; cp -r "$2/deploy" .; chown -R nobody .; ip link set lo up; mount -t tmpfs none /dev/shm
+	const prepare = `mkdir bin; cp "$1" bin/tenure; cp -r "$2" deploy; chown -R nobody .; ip link set lo up; mount -t tmpfs none /dev/shm
 		setpriv --reuid nobody --regid nogroup --clear-groups bash -c "$3"; exit` // This shell reaps the orphans.
 	cmd := exec.Command("unshare", "--net", "--ipc", "--pid", "--fork", "--kill-child", "--mount-proc",
-		"sh", "-ec", prepare, "sh", must(os.Executable()), root, script)
+		"sh", "-ec", prepare, "sh", cmp.Or(*installedProgram, must(os.Executable())), cmp.Or(*installedDeploy, filepath.Join(root, "deploy")), script)
 	cmd.Dir, cmd.Env = checkout, []string{"PATH=" + os.Getenv("PATH"), "HOME=" + checkout, "TMPDIR=" + checkout, asTenure + "=1"}
 	if !start(t, cmd).Wait().Success() {
 		t.Errorf("%s does not work as it is written", page)

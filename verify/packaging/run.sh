@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Installs the last commit as users would, outside the checkout, and has each installation found a cluster and fail a shard over.
-# `make release-check STAGES=packaging` runs it, on a loopback of its own. Modules come from Go's cache, so it needs no network.
+# The package and `go install` also fail a Redis over, by docs/use/redis.md. That needs root, redis-server and haproxy.
+# `make release-check STAGES=packaging` runs it, on a loopback of its own. Modules come from Go's cache, so run `make tools` first if you run it alone.
 set -euo pipefail
 checkout=$(git -C "$(dirname "$0")" rev-parse --show-toplevel)
 work=$(mktemp -d)
@@ -49,6 +50,12 @@ fails_over() {
 	echo "ok after $SECONDS s: $1"
 }
 
+# follows_redis_page PROGRAM FOLDER types the page's commands, with only that program and the folder that has its haproxy.cfg.
+follows_redis_page() {
+	go test -C "$work/source" -vet=off -tags acceptance -count 1 -v -run '^TestAcceptanceRedisPage$' ./verify/e2e -pages.program "$1" -pages.deploy "$2" |
+		tee "$work/source/page.log" | grep '^--- PASS'
+}
+
 git clone -q "$checkout" "$work/source"
 cd "$work/source"
 make -s rename MODULE=example.test/first/thoughts
@@ -76,6 +83,7 @@ dpkg=(dpkg --root "$root" --log /dev/null --force-script-chrootless --force-depe
 grep -q ^tenure: "$root/etc/passwd"
 perl -e 'do shift; exit !grep { "/usr/bin/tenure" =~ $_ } @{$nrconf{blacklist}}' "$root/etc/needrestart/conf.d/tenure.conf"
 fails_over "$root/usr/bin" "${python_node[@]}"
+follows_redis_page "$root/usr/bin/tenure" "$root/usr/share/tenure"
 "${dpkg[@]}" --purge tenure &>"$root/dpkg.log"
 test ! -e "$root/usr/bin/tenure"
 
@@ -89,6 +97,7 @@ test -z "$(find "$work/a prefix" -type f)"
 mkdir "$work/database"
 cd "$work/database"
 GOBIN=$work/go-install go install $module.git/cmd/tenure@latest
+follows_redis_page "$work/go-install/tenure" "$GOMODCACHE/$module.git@$version/deploy"
 cat >main.go <<END
 package main
 

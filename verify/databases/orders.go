@@ -39,7 +39,9 @@ func (b blow) tenure() *tenure { return b.manager.(*tenure) }
 func (b blow) withThirdLacking(fault func() error) error {
 	return b.withThirdBehind(func() error {
 		since := time.Now()
-		return inOrder(func() error { return eventually(b.ctx, func() error { return b.app.writeSince(b.primary.shard, since) }) }, fault)
+		return inOrder(func() error {
+			return eventually(b.ctx, func() error { return b.app.writeSince(b.primary.shard, since) })
+		}, fault)
 	})
 }
 

@@ -9,7 +9,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/operator"
-	"tenure/internal/core/wire"
+	"tenure/internal/core/former"
 	"tenure/internal/network/certs"
 )
 
@@ -27,7 +27,7 @@ func (c *clusterUpgrade) Run(ctx context.Context, p *program, o *operator.Operat
 		c.Version, _ = before.NewestVersion()
 	}
 	var callers []string
-	if wire.RulesAt(before.Version) < wire.RulesOf10 && c.Version > before.Version {
+	if former.InForceAt(before.Version) && c.Version > before.Version {
 		callers = o.Unscoped(ctx, before, p.Timeout)
 	}
 	if len(callers) > 0 {
@@ -44,7 +44,7 @@ func (c *clusterUpgrade) Run(ctx context.Context, p *program, o *operator.Operat
 			p.say("warning: the spare %s knows only %s, and is of no use at version %d", spare.Address, spare.Build.Versions(), c.Version)
 		}
 	}
-	if wire.RulesAt(before.Version) < wire.RulesOf10 && wire.RulesAt(c.Version) >= wire.RulesOf10 {
+	if former.InForceAt(before.Version) && !former.InForceAt(c.Version) {
 		p.warnOfBareNumbers(before)
 	}
 	switch {

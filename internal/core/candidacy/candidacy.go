@@ -47,7 +47,7 @@ func (t *Table) UseShard(name string) lease.ShardID { return t.use(t.AddShard(na
 
 func (t *Table) use(id lease.ShardID) lease.ShardID {
 	if s := t.Shard(id); s.Unused() {
-		t.EditShard(id).MovedAt = t.Date()
+		t.EditShard(id).MovedAt = t.Revision()
 		if s.Absent() { // Another server may have removed it meanwhile.
 			t.DropRecord(id)
 			s.SetLastToken(0)
@@ -237,15 +237,6 @@ func (t *Table) withdraw(n *lease.Node, id lease.ShardID) {
 	t.standDown(n)
 	t.swapSlots(n, last, int32(len(n.Slots())-1))
 	t.dropLast(n)
-}
-
-func (t *Table) withdrawAll(n *lease.Node) {
-	t.unmarkAllLeft(n)
-	t.Prefetch(n.Stands)
-	for len(n.Stands) > 0 {
-		t.standDown(n)
-	}
-	t.DropKept(n)
 }
 
 // dropLast removes the last of the node's kept candidacies.

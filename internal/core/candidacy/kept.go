@@ -2,7 +2,6 @@ package candidacy
 
 import (
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/former"
 	"tenure/internal/core/lease"
 )
 
@@ -20,8 +19,8 @@ import (
 // KeepAll ends the candidacies of an incarnation that is over. What that one has not confirmed of its predecessor's goes, unless it
 // never came to stand.
 func (t *Table) KeepAll(n *lease.Node) {
-	if t.Rules < former.RulesOfKeeping {
-		t.withdrawAll(n)
+	if t.UnderFormerRules() {
+		t.FormerCandidacies().keepAll(n)
 		return
 	}
 	t.noteCutShort(n)

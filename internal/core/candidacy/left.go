@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"tenure/internal/core/former"
 	"tenure/internal/core/lease"
 )
 
@@ -15,12 +14,12 @@ import (
 // Leaves reports whether the holder's release would leave the shard. One that has had no candidate since the drain was not asked
 // for, and its holder would only take it back from whoever else acquires it.
 func (t *Table) Leaves(s *lease.Shard) bool {
-	return t.Node(s.Holder).Drained && (len(s.Candidates) > 0 || s.Deserted) && s.Candidate(s.Holder) == nil && t.Rules >= former.RulesOf7
+	return t.Node(s.Holder).Drained && (len(s.Candidates) > 0 || s.Deserted) && s.Candidate(s.Holder) == nil
 }
 
 // desert takes the end of a candidacy. A drained holder may already have been asked to yield to that node.
 func (t *Table) desert(id lease.ShardID, candidate lease.NodeID) {
-	if s := t.Shard(id); s.Token != 0 && s.Holder != candidate && t.Node(s.Holder).Drained && t.Rules >= former.RulesOf7 {
+	if s := t.Shard(id); s.Token != 0 && s.Holder != candidate && t.Node(s.Holder).Drained {
 		t.EditShard(id).Deserted = true
 	}
 }

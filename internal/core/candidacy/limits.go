@@ -32,7 +32,7 @@ func (t *Table) RoomForNode(name string) *pb.Refusal {
 // RoomForLease counts those of the node's earlier incarnations too, or it could have a share for each.
 func (t *Table) RoomForLease(n *lease.Node, s *lease.Shard) *pb.Refusal {
 	switch {
-	case len(n.Held) >= t.Limits.Share && !t.OfFormat5():
+	case len(n.Held) >= t.Limits.Share:
 		return overShare(n, "leases", t.Limits.Share)
 	case s.Absent():
 		return t.RoomForShards(1)
@@ -74,7 +74,7 @@ func (t *Table) RoomForCandidacies(n *lease.Node, ids []lease.ShardID) *pb.Refus
 	switch {
 	case added == 0:
 		return nil
-	case len(n.Stands)+added > t.Limits.Share && !t.OfFormat5():
+	case len(n.Stands)+added > t.Limits.Share:
 		return overShare(n, "candidacies", t.Limits.Share)
 	case t.candidacies+added-kept > t.Limits.Candidacies:
 		return full("candidacies", t.Limits.Candidacies)

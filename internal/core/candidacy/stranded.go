@@ -2,7 +2,6 @@ package candidacy
 
 import (
 	"tenure/internal/core/lease"
-	"tenure/internal/core/wire"
 )
 
 // A node that is proven dead, or is superseded, stands for nothing, just like one that has stopped in good order. But its shards were
@@ -11,7 +10,7 @@ import (
 
 // noteCutShort takes a node whose incarnation is ending.
 func (t *Table) noteCutShort(n *lease.Node) {
-	if len(n.Stands) > 0 && t.Rules >= wire.RulesOf9 {
+	if len(n.Stands) > 0 {
 		t.EditNode(n).CutShort = true
 	}
 }

@@ -2,7 +2,6 @@ package candidacy
 
 import (
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/former"
 	"tenure/internal/core/lease"
 )
 
@@ -15,7 +14,7 @@ import (
 
 // LeaveUnconfirmed takes a node whose incarnation is being superseded, and reports whether it has left its candidacies in place.
 func (t *Table) LeaveUnconfirmed(n *lease.Node) bool {
-	if t.Rules < former.RulesOfUnconfirmed || !n.Suspected() || len(n.Stands) == 0 {
+	if !n.Suspected() || len(n.Stands) == 0 {
 		t.KeepAll(n)
 		return false
 	}

@@ -77,11 +77,7 @@ func (t *Table) AcceptLoss(now mono.Instant, m *wire.AcceptLoss) *pb.Answer {
 	for _, n := range t.bars.nodes {
 		t.barChanges = append(t.barChanges, BarChange{Node: n.Name})
 	}
-	if t.Rules >= wire.RulesOf9 {
-		t.BeginHistory(m.Revision)
-	} else {
-		t.Advance(m.Revision)
-	}
+	t.BeginHistory(m.Revision)
 	t.restored.hadSponsors = t.restored.hadSponsors || m.HadSponsors
 	if m.Embargo {
 		t.beginEmbargo(now)
@@ -89,11 +85,6 @@ func (t *Table) AcceptLoss(now mono.Instant, m *wire.AcceptLoss) *pb.Answer {
 	answer := t.LossAnswer()
 	t.bars, t.liftedAt = bars{acceptedAt: t.Revision()}, &now
 	return answer
-}
-
-// FinishAcceptance begins the history of a loss that was accepted at version 8, which raised only the table's own revision.
-func (t *Table) FinishAcceptance() {
-	t.restored.beginAt(t.bars.acceptedAt)
 }
 
 // LossAnswer is the answer to an AcceptLoss that finds the table as it is.
@@ -124,9 +115,8 @@ func (t *Table) LostHistory() *pb.LostHistory {
 // AcceptanceOfLoss returns the command for an operator's request. It goes by the wall clock, as a restore does, and not by what the
 // barred nodes tell of. They may lie, and the lost history may have had an acceptance of its own that none of them has seen.
 func (t *Table) AcceptanceOfLoss(r *pb.AcceptLossRequest, wall time.Time) (*wire.Command, *pb.Refusal) {
-	if !r.LeasesEnded && t.Rules < wire.RulesOf10 {
-		return nil, pb.Refuse(pb.Reason_INVALID, "at its present version the cluster cannot wait out the leases of the lost history; run `tenure cluster upgrade` first, "+
-			"or wait until that history has been stopped for your longest ttl and --promote-time, and add --leases-ended")
+	if t.UnderFormerRules() && !r.LeasesEnded {
+		return nil, refuseEmbargoBeforeUpgrade()
 	}
 	revision, err := RevisionAfter(t.Revision()+1, 0, wall)
 	if err != nil {

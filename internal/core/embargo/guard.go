@@ -79,7 +79,7 @@ func (g *Guard) Bar(c *pb.Call, seen uint64) bool {
 	}
 	node, _ := c.Actor()
 	record := &pb.BarredNode{Name: node, SeenRevision: seen, NoticedAt: g.table.Revision()}
-	if g.table.Rules >= wire.RulesOf10 { // Before that the log has no room for prefixes, and a bar stops every shard.
+	if !g.table.UnderFormerRules() { // Under those the log has no room for prefixes, and a bar stops every shard.
 		record.Prefixes = c.Within()
 	}
 	g.propose(&wire.Command{Kind: &wire.Command_Bar{Bar: record}})

@@ -122,7 +122,7 @@ func RevisionAfter(revision uint64, takenAtUnix int64, wall time.Time) (uint64, 
 func (t *Table) BeginHistory(revision uint64) {
 	t.Advance(revision)
 	t.restored.beginAt(t.Revision())
-	t.restored.shut = t.Rules >= wire.RulesOf10
+	t.restored.shut = true
 }
 
 func (r *restoration) beginAt(revision uint64) {

@@ -24,6 +24,7 @@ type lastKnown struct {
 
 // LoadFormat9 takes those parts of a shard's record. It reports false if they name a node that the table lacks.
 func (t *Table) LoadFormat9(id lease.ShardID, record *wire.Shard) bool {
+	record.Late = record.Late || record.Succession.GetLate()
 	if k := record.Known; k != nil {
 		known := lastKnown{position: k.Position, maxLag: k.MaxLag, set: true, overruled: k.Overruled}
 		if n := t.NodeNamed(k.Node); n != nil {
@@ -39,6 +40,14 @@ func (t *Table) LoadFormat9(id lease.ShardID, record *wire.Shard) bool {
 	return true
 }
 
+// StoreFormat9 fills in the parts of a shard's record that LoadFormat9 reads.
+func (t *Table) StoreFormat9(id lease.ShardID, record *wire.Shard) {
+	record.Known, record.Succession = t.KnownRecord(id), t.successions[id]
+	if record.Succession.GetLate() || t.Had(RecordsOfFormat9) {
+		record.Late = false
+	}
+}
+
 // SuccessionOf returns that part of a shard's record, or nil. The caller must not change it.
 func (t *Table) SuccessionOf(id lease.ShardID) *wire.Succession { return t.successions[id] }
 
@@ -47,7 +56,7 @@ func (t *Table) DropKnown(id lease.ShardID) { t.setKnown(id, lastKnown{}) }
 
 // NoteLateInFormat9 takes a lease that has been revoked for its holder's lateness.
 func (t *Table) NoteLateInFormat9(id lease.ShardID) {
-	if t.Rules == wire.RulesOf9 {
+	if t.rules == wire.RulesOf9 {
 		t.editSuccession(id, func(next *wire.Succession) { next.Late = true })
 	}
 }
@@ -74,7 +83,7 @@ func (t *Table) knownAfter(id lease.ShardID, n *lease.Node, r *wire.Reached_Shar
 	switch {
 	case r.MaxLag == nil && r.Token != 0:
 		return lastKnown{}
-	case r.MaxLag == nil, overShare && (!was.set || t.Rules < wire.RulesOf9):
+	case r.MaxLag == nil, overShare && (!was.set || t.Had(KnownGoesWithNode)):
 		return was
 	case !was.set, was.overruled && r.Token != 0, r.Position > was.position:
 		return lastKnown{position: r.Position, maxLag: *r.MaxLag, node: payer, set: true}

@@ -1,5 +1,11 @@
-// Package former has what only stored logs and a cluster that has yet to be upgraded still need: the numbers of earlier rules, and the
-// records of format 9. The parts that embed it ask it under which rules a command was logged.
+// Package former has what only stored logs, and a cluster that has yet to be upgraded, still need. Nothing here is today's rule.
+//
+// Other servers may have applied an old entry already, and answered for it. So its commands must do just what they did then: one grant
+// more would take a revision, and change every later token. The table in rules.go says what each set of rules did differently, and
+// format9.go keeps the records of that format.
+//
+// An old behaviour that needs another package's private state is in that package's former.go. Today's code reaches those files
+// through a few seams, which verify/lint lists.
 package former
 
 import (
@@ -12,63 +18,29 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// A log of format 5 is still read, and other servers may have applied its entries already, and answered for them. So
-// its commands must do just what they did then: one grant more would take a revision, and change every later token.
-// Under those rules
-//
-//   - a drained candidate is refused while the shard has a fit one that is not drained;
-//   - a move outlives its holder, and neither a move nor a drain is dated;
-//   - a node has no share, and only its last registrations are remembered.
-
-// Before the rules of format 7, a drained holder's release was not remembered (candidacy/left.go), and an acquire that was refused for its ttl spent its request id.
-const RulesOf7 = 2
-
-// Before the rules of format 8, a registration with no date superseded any incarnation.
-const RulesOf8 = 3
-
-// Before these rules, candidacies were not kept (candidacy/kept.go).
-const RulesOfKeeping = 4
-
-// Before these, every registration ended them at once (candidacy/unconfirmed.go).
-const RulesOfUnconfirmed = 5
-
-// Before these, a node's record did not say how many kept candidacies each registration was told of. Its copies are told of none.
-const RulesOfOneAnswer = 6
-
-// Before wire.RulesOf9
-//
-//   - a known position went with the node that gave it, and with a retirement;
-//   - every move accepted the loss, and outlived a holder that released because it had failed;
-//   - a paused shard was pinned even to a holder that had never led.
-
 // A Table adds to a lease.Table what all servers must agree on in order to apply a command alike.
 type Table struct {
 	lease.Table
-	Rules  uint32 // Under which the command that is being applied was logged.
 	Limits claims.Limits
 
+	rules       uint32 // The command that is being applied was logged under these. Between commands they are the cluster's.
 	known       map[lease.ShardID]lastKnown
 	successions map[lease.ShardID]*wire.Succession
 }
 
 // New goes by the present rules.
 func New(leases lease.Table) Table {
-	return Table{leases, wire.Rules, claims.UsualLimits, map[lease.ShardID]lastKnown{}, map[lease.ShardID]*wire.Succession{}}
+	return Table{leases, claims.UsualLimits, wire.Rules, map[lease.ShardID]lastKnown{}, map[lease.ShardID]*wire.Succession{}}
 }
 
 // GoBy gives the wire.Batch.Rules of the commands that are applied next.
-func (t *Table) GoBy(rules uint32) { t.Rules = rules }
+func (t *Table) GoBy(rules uint32) { t.rules = rules }
 
-// OfFormat5 reports whether the command was logged under format 5.
-func (t *Table) OfFormat5() bool { return t.Rules == 0 }
+// UnderFormerRules is the question that a seam asks.
+func (t *Table) UnderFormerRules() bool { return IsFormer(t.rules) }
 
-// Date is what a move or a drain is remembered by.
-func (t *Table) Date() uint64 {
-	if t.OfFormat5() {
-		return 0
-	}
-	return t.Revision()
-}
+// Had reports whether the rules that the table goes by had a difference. Only a former.go may ask.
+func (t *Table) Had(d Difference) bool { return d.HeldUnder(t.rules) }
 
 // HasUndrained reports whether the shard has a fit candidate that is not drained.
 func (t *Table) HasUndrained(s *lease.Shard) bool {

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/former"
 	"tenure/internal/core/wire"
 )
 
@@ -55,7 +56,12 @@ func (b *Batch) Write(to Writer, req *pb.KeyspaceRequest, serial uint64, terms T
 	case pb.KeyspaceRequest_OPEN_PREFIX:
 		return b.Answer(b.applied.Term, &pb.KeyspaceResponse{Revision: b.revision, Failure: b.open(req)})
 	}
-	receipt := b.once(req, serial, func() *pb.KeyspaceResponse { return b.write(req, serial, terms) })
+	receipt := b.once(req, serial, func() *pb.KeyspaceResponse {
+		if former.IsFormer(terms.Rules) {
+			return b.writeByFormerRules(req, serial, terms)
+		}
+		return b.write(req, serial, terms)
+	})
 	return b.Answer(b.applied.Term, &pb.KeyspaceResponse{Failure: receipt.Failure, Revision: receipt.Revision, Txn: receipt.Txn})
 }
 
@@ -83,10 +89,14 @@ func (b *Batch) set(key []byte, value proto.Message) {
 }
 
 func (b *Batch) write(req *pb.KeyspaceRequest, serial uint64, terms Terms) *pb.KeyspaceResponse {
-	d, response := newDraft(&b.Snapshot, req, writeAllowance[req.Effort]), &pb.KeyspaceResponse{}
-	if terms.NoRoom && terms.Rules >= wire.RulesOf9 {
+	if terms.NoRoom {
 		b.cramp()
 	}
+	return b.carryOut(req, serial, terms)
+}
+
+func (b *Batch) carryOut(req *pb.KeyspaceRequest, serial uint64, terms Terms) *pb.KeyspaceResponse {
+	d, response := newDraft(&b.Snapshot, req, writeAllowance[req.Effort]), &pb.KeyspaceResponse{}
 	switch {
 	case terms.NoRoom && req.Op != pb.KeyspaceRequest_DELETE:
 		d.fail(pb.KeyspaceResponse_NO_SPACE)
@@ -96,9 +106,7 @@ func (b *Batch) write(req *pb.KeyspaceRequest, serial uint64, terms Terms) *pb.K
 		b.revoke(d, req.Lease)
 	case req.Op == pb.KeyspaceRequest_RAISE:
 		b.skipTo(req.FromRevision)
-		if terms.Rules >= wire.RulesOf9 {
-			b.noteImport(req.Txn, req.FromRevision)
-		}
+		b.noteImport(req.Txn, req.FromRevision)
 	default:
 		txn := runTxn(d, req)
 		if !b.roomForKeys(terms.Team, d.growth) || terms.NoRoom && int64(len(txn))+d.growth > crampedAnswer {

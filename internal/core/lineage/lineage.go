@@ -36,9 +36,6 @@ const (
 	stride = 256
 	// So many marks of each series are kept, in 2 MB.
 	keptMarks = 1 << 17
-	// The digests begin at the first batch with these wire.Rules. Servers that are upgraded have applied different
-	// amounts of the log before that, and must all begin at one entry.
-	firstRules = 3
 )
 
 // A digest guards against accidents, and not forgery: whoever forges a stamp harms only itself.
@@ -93,13 +90,13 @@ func (r *Record) last(s Series) Mark {
 // after returns the mark that follows a tip, given the next entry and the rules of its batch. It is zero until the digests begin.
 func (r *Record) after(tip Mark, e *raftpb.Entry, rules uint32) Mark {
 	if tip.Index == 0 {
-		if rules < firstRules {
+		if predatesDigests(rules) {
 			return Mark{}
 		}
 		tip.Digest = r.cluster
 	}
 	digest := crc32.Update(tip.Digest, castagnoli, binary.BigEndian.AppendUint64(nil, e.GetTerm()))
-	return Mark{Index: e.GetIndex(), Digest: crc32.Update(digest, castagnoli, e.Data), Bare: rules == 0}
+	return Mark{Index: e.GetIndex(), Digest: crc32.Update(digest, castagnoli, e.Data), Bare: hasNoRules(rules)}
 }
 
 // Extend takes the next entry, the rules of its batch if it has one, and the term of the entry before.

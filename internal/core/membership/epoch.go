@@ -23,7 +23,7 @@ func (s State) NextEpoch(acceptedAt uint64) *wire.Step {
 
 func (s State) mayBeginEpoch(epoch uint64) bool {
 	steady := s.Change() == nil || s.Change().Phase == pb.Change_CATCHING_UP
-	return epoch > s.Config().Epoch && steady && wire.RulesAt(s.Version()) >= wire.RulesOf9
+	return epoch > s.Config().Epoch && steady && !s.Outdated()
 }
 
 func (s State) inEpoch(epoch uint64) State {

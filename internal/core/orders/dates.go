@@ -41,9 +41,8 @@ func (t *Table) Judge(c *pb.Call, of string, last uint64, alreadySo bool) (late 
 }
 
 // mayBeCopy reports whether an equal request has been carried out. That something is absent does not show it: its name may be mistyped.
-// Before version 9 none was remembered.
 func (t *Table) mayBeCopy(request proto.Message) bool {
-	return t.Rules < wire.RulesOf9 || t.DoneAt(pb.CallOf(request)) != 0
+	return t.DoneAt(pb.CallOf(request)) != 0
 }
 
 // DoneAt returns the revision at which a copy of a dated call was carried out, or zero if none is remembered.
@@ -59,7 +58,7 @@ func (t *Table) DoneAt(c *pb.Call) uint64 {
 
 // NoteDone takes a call that has just been carried out.
 func (t *Table) NoteDone(c *pb.Call) {
-	if t.Rules < wire.RulesOf9 {
+	if t.FormerOrders().remembersNoCalls() {
 		return
 	}
 	orders := t.EditOrders()
@@ -93,42 +92,31 @@ func hashOfCall(c *pb.Call) uint64 {
 
 // dateForMove is that of all that a move would override: another move, the end of the lease that it was meant for, or a pause.
 func (t *Table) dateForMove(s *lease.Shard) uint64 {
-	if t.Rules < wire.RulesOf9 {
-		return s.MovedAt
-	}
 	return max(s.MovedAt, t.pausedAt(s))
 }
 
 // noteMoveTo outdates what would undo a move: a drain of its node, or rebalancing.
 func (t *Table) noteMoveTo(n *lease.Node) {
-	if t.Rules >= wire.RulesOf9 {
-		t.EditOrders().MovedAt = t.Revision()
-		if !n.Drained {
-			t.EditNode(n).DrainedAt = t.Revision()
-		}
+	t.EditOrders().MovedAt = t.Revision()
+	if !n.Drained {
+		t.EditNode(n).DrainedAt = t.Revision()
 	}
 }
 
 // OutdateMoves takes a shard whose lease has ended or been revoked. A move that was meant for its holder must not pass for the acceptance of a loss.
 func (t *Table) OutdateMoves(s *lease.Shard) {
-	if t.Rules >= wire.RulesOf9 {
-		s.MovedAt = t.Revision()
-	} else {
-		t.departed.note(s.Name, t.Revision())
-	}
+	s.MovedAt = t.Revision()
 }
 
 // outdatePauses takes a resume that has found nothing. The pause that it was meant for may be on its way.
 func (t *Table) outdatePauses() {
-	if t.Rules >= wire.RulesOf9 {
-		t.pauses.revision = t.Revision()
-		t.toStore.Pauses = t.pauses.record()
-	}
+	t.pauses.revision = t.Revision()
+	t.toStore.Pauses = t.pauses.record()
 }
 
 // dateForErasing is that of the last sign that a shard which is not retired is still wanted, and may have newer metadata.
 func (t *Table) dateForErasing(name string) uint64 {
-	if t.Rules < wire.RulesOf9 || t.Retired(name) {
+	if t.Retired(name) {
 		return 0
 	}
 	if s := t.Shard(t.ShardNamed(name)); !s.Unused() {
@@ -148,9 +136,6 @@ func (t *Table) pausedAt(s *lease.Shard) (last uint64) {
 
 // dateForForget is that of all that would go with the node: its registration, its drain, moves to it, and pauses that keep shards for it.
 func (t *Table) dateForForget(n *lease.Node) uint64 {
-	if t.Rules < wire.RulesOf9 {
-		return n.Incarnation
-	}
 	last := max(n.Incarnation, n.DrainedAt)
 	for _, id := range n.Stands {
 		if s := t.Shard(id); s.Successor == n.ID {

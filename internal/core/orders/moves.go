@@ -3,33 +3,43 @@ package orders
 import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
-	"tenure/internal/core/wire"
 )
 
 // Move applies the call.
 func (t *Table) Move(r *pb.MoveRequest) *pb.Refusal {
-	id := t.ShardNamed(r.Shard)
-	n := t.NodeNamed(r.Node)
-	switch s := t.Shard(id); {
-	case s.Unused():
-		return pb.Refuse(pb.Reason_NOT_FOUND, "shard %s has no holder and no candidates", r.Shard)
-	case s.Retired:
-		return t.RefuseRetired(s, r.Shard)
-	case overtaken(r.IfNoneSince, t.dateForMove(s)):
-		return tooLate("shard "+r.Shard, n != nil && (s.Successor == n.ID || s.Successor == 0 && s.HeldBy(n)))
-	case n != nil && s.HeldBy(n):
-		t.EditShard(id).Successor = 0 // Which is how a move is called off.
-	case n == nil || n.Unconfirmed || s.Candidate(n.ID) == nil:
-		return pb.Refuse(pb.Reason_INVALID, "node %s does not stand for shard %s", r.Node, r.Shard)
-	case s.Candidate(n.ID).Unfit || n.Drained:
-		return pb.Refuse(pb.Reason_INVALID, "node %s is drained, or says that it is unfit to lead shard %s", r.Node, r.Shard)
-	default:
-		t.EditShard(id).Successor = n.ID
-		s.HandedOver = !acceptsLoss(r, s) && t.Rules >= wire.RulesOf9
+	id, n := t.ShardNamed(r.Shard), t.NodeNamed(r.Node)
+	s := t.Shard(id)
+	if moved, refusal := t.nameSuccessor(r, id, n, t.dateForMove(s)); !moved {
+		return refusal
+	}
+	if s.Successor != 0 {
+		s.HandedOver = !acceptsLoss(r, s)
 	}
 	t.noteMoveTo(n)
-	t.EditShard(id).MovedAt = t.Date()
+	t.EditShard(id).MovedAt = t.Revision()
 	return nil
+}
+
+// nameSuccessor makes the node the shard's successor, unless the request is older than the date given. A late copy of a move that
+// has been made changes nothing, and yet is not refused.
+func (t *Table) nameSuccessor(r *pb.MoveRequest, id lease.ShardID, n *lease.Node, date uint64) (moved bool, _ *pb.Refusal) {
+	switch s := t.Shard(id); {
+	case s.Unused():
+		return false, pb.Refuse(pb.Reason_NOT_FOUND, "shard %s has no holder and no candidates", r.Shard)
+	case s.Retired:
+		return false, t.RefuseRetired(s, r.Shard)
+	case overtaken(r.IfNoneSince, date):
+		return false, tooLate("shard "+r.Shard, n != nil && (s.Successor == n.ID || s.Successor == 0 && s.HeldBy(n)))
+	case n != nil && s.HeldBy(n):
+		t.EditShard(id).Successor = 0 // A move to the holder calls off the move before it.
+	case n == nil || n.Unconfirmed || s.Candidate(n.ID) == nil:
+		return false, pb.Refuse(pb.Reason_INVALID, "node %s does not stand for shard %s", r.Node, r.Shard)
+	case s.Candidate(n.ID).Unfit || n.Drained:
+		return false, pb.Refuse(pb.Reason_INVALID, "node %s is drained, or says that it is unfit to lead shard %s", r.Node, r.Shard)
+	default:
+		t.EditShard(id).Successor = n.ID
+	}
+	return true, nil
 }
 
 // acceptsLoss goes by the shard only in the logs of leaders that left the field as it came.
@@ -48,7 +58,7 @@ func (t *Table) NameForcedSuccessors(r *pb.AcceptShardLossRequest) *pb.Answer {
 		if s.Vacant() && n != nil && s.Candidate(n.ID) != nil && !overtaken(r.IfNoneSince, t.dateForMove(s)) {
 			t.EditShard(id).Successor = n.ID
 			s.HandedOver = false
-			s.MovedAt = t.Date()
+			s.MovedAt = t.Revision()
 		}
 		forcedSuccessors[i] = t.NameOf(s.ForcedSuccessor())
 	}

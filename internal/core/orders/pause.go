@@ -108,9 +108,9 @@ func (t *Table) RefusalForPause(s *lease.Shard) *pb.Refusal {
 // PinVacated takes a shard whose lease has just ended. A holder that never led is not the one for which a pause keeps it.
 func (t *Table) PinVacated(id lease.ShardID, holder *lease.Node, how lease.Ending) {
 	switch s := t.Shard(id); {
-	case !t.Paused(s), s.Retired && t.Rules < wire.RulesOf9:
+	case !t.Paused(s):
 		t.Pin(id, nil)
-	case how != lease.NeverLed, t.Rules < wire.RulesOf9:
+	case how != lease.NeverLed:
 		t.Pin(id, holder)
 	}
 }
@@ -184,7 +184,7 @@ func (t *Table) Pause(now mono.Instant, r *pb.PauseRequest) *pb.Refusal {
 
 // began reports whether a pause is the one that a copy of the request began. Another's may be of another length.
 func (t *Table) began(r *pb.PauseRequest, p pause) bool {
-	return p.revision > *r.IfNoneSince && (t.Rules < wire.RulesOf9 || t.DoneAt(pb.CallOf(r)) == p.revision)
+	return p.revision > *r.IfNoneSince && t.DoneAt(pb.CallOf(r)) == p.revision
 }
 
 // Resume applies the call.
@@ -195,13 +195,17 @@ func (t *Table) Resume(r *pb.ResumeRequest) *pb.Refusal {
 		return tooLate("the list of pauses", !found && t.mayBeCopy(r))
 	case !found:
 		t.outdatePauses()
-		return pb.Refuse(pb.Reason_NOT_FOUND, "there is no pause of the prefix %q; `tenure cluster status` lists those that are in force", r.Prefix)
+		return refuseNotPaused(r.Prefix)
 	}
 	t.pauses.all = slices.Delete(t.pauses.all, i, i+1)
 	t.pauses.revision = t.Revision()
 	t.NoteDone(pb.CallOf(r))
 	t.toStore.Pauses = t.pauses.record()
 	return nil
+}
+
+func refuseNotPaused(prefix string) *pb.Refusal {
+	return pb.Refuse(pb.Reason_NOT_FOUND, "there is no pause of the prefix %q; `tenure cluster status` lists those that are in force", prefix)
 }
 
 // CountPauses applies the command. It says nothing of a pause that has been given a new time since.

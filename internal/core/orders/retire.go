@@ -8,7 +8,6 @@ import (
 	"tenure/internal/core/claims"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/queue"
-	"tenure/internal/core/wire"
 )
 
 // An operator forgets nodes and retires shards. Neither ends a lease: a node that has one is not forgotten, and the metadata of a
@@ -67,13 +66,8 @@ func (t *Table) Retire(r *pb.RetireRequest) *pb.Refusal {
 	if r.Undo {
 		return t.unretire(r)
 	}
-	if overtaken(r.IfNoneSince, t.retired.undoneAt) { // A late copy would delete what a name that has returned has written.
-		return pb.Refuse(pb.Reason_TOO_OLD, "a retirement has been undone since the revision given; ask again with a later one")
-	}
-	for _, id := range t.ShardsNamed(r.Shards) {
-		if s := t.Shard(id); s.Token != 0 && !r.KeepMetadata {
-			return RefuseRetiringHeld(s.Name, t.NameOf(s.Holder))
-		}
+	if refusal := t.refuseRetire(r); refusal != nil {
+		return refusal
 	}
 	for _, name := range r.Shards {
 		if !r.KeepMetadata && overtaken(r.IfNoneSince, t.dateForErasing(name)) {
@@ -81,16 +75,15 @@ func (t *Table) Retire(r *pb.RetireRequest) *pb.Refusal {
 		}
 	}
 	for i, of := range r.Erase[:min(len(r.Erase), len(r.Shards))] {
-		if len(of.GetKeys()) > 0 && t.Rules >= wire.RulesOf9 {
+		if len(of.GetKeys()) > 0 {
 			t.retired.erased[r.Shards[i]] = true
 		}
 	}
 	t.retired.tidy()
 	for _, name := range slices.Sorted(slices.Values(r.Shards)) {
-		if !t.Retired(name) || t.Rules >= wire.RulesOf9 { // To retire it again overtakes an undo that is on its way.
-			t.retired.order = append(t.retired.order, Retirement{Shard: name, Revision: t.Revision()})
-			t.setRetired(name, t.Revision())
-		}
+		// A name that is retired already takes the new date too, which overtakes an undo that is on its way.
+		t.retired.order = append(t.retired.order, Retirement{Shard: name, Revision: t.Revision()})
+		t.setRetired(name, t.Revision())
 		t.noteBegun(name, r)
 		t.dropClaims(t.ShardNamed(name))
 	}
@@ -98,6 +91,19 @@ func (t *Table) Retire(r *pb.RetireRequest) *pb.Refusal {
 		if oldest := queue.Shift(&t.retired.order); t.retired.at[oldest.Shard] == oldest.Revision {
 			t.setRetired(oldest.Shard, 0)
 			t.dropKnownOfRetired(t.ShardNamed(oldest.Shard))
+		}
+	}
+	return nil
+}
+
+// refuseRetire refuses a retirement that is older than an undo, or that would delete the metadata of a shard which has a holder.
+func (t *Table) refuseRetire(r *pb.RetireRequest) *pb.Refusal {
+	if overtaken(r.IfNoneSince, t.retired.undoneAt) { // A late copy would delete what a name that has returned has written.
+		return pb.Refuse(pb.Reason_TOO_OLD, "a retirement has been undone since the revision given; ask again with a later one")
+	}
+	for _, id := range t.ShardsNamed(r.Shards) {
+		if s := t.Shard(id); s.Token != 0 && !r.KeepMetadata {
+			return RefuseRetiringHeld(s.Name, t.NameOf(s.Holder))
 		}
 	}
 	return nil
@@ -162,15 +168,11 @@ func (t *Table) dropClaims(id lease.ShardID) {
 	}
 	t.EditShard(id).Successor = 0
 	t.UnmarkLeft(id)
-	if t.Rules < wire.RulesOf9 {
-		t.DropKnown(id)
-		t.Pin(id, nil)
-	}
 }
 
 // dropKnownOfRetired takes a shard that was retired so long ago that even its name is being forgotten.
 func (t *Table) dropKnownOfRetired(id lease.ShardID) {
-	if t.Shard(id).Lasting && t.Rules >= wire.RulesOf9 {
+	if t.Shard(id).Lasting {
 		t.DropLasting(id)
 	}
 }

@@ -48,7 +48,7 @@ func (t *Table) drainZone(r *pb.DrainRequest) *pb.Refusal {
 	}
 	for _, n := range nodes {
 		t.EditNode(n).Drained = !r.Undo
-		n.DrainedAt = t.Date()
+		n.DrainedAt = t.Revision()
 	}
 	return nil
 }
@@ -66,6 +66,6 @@ func (t *Table) Drain(r *pb.DrainRequest) *pb.Refusal {
 		return tooLate("the drain of node "+r.Node, n.Drained != r.Undo)
 	}
 	t.EditNode(n).Drained = !r.Undo
-	t.EditNode(n).DrainedAt = t.Date()
+	t.EditNode(n).DrainedAt = t.Revision()
 	return nil
 }

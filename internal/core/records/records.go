@@ -128,7 +128,7 @@ func (t *Table) Intact(id lease.ShardID, holder *lease.Node) bool {
 
 // DoubtFinalPositions takes an accepted loss. The lost history may have had later holders.
 func (t *Table) DoubtFinalPositions() {
-	for id := lease.ShardID(1); id <= t.LastShard() && t.Rules >= wire.RulesOf10; id++ {
+	for id := lease.ShardID(1); id <= t.LastShard(); id++ {
 		if t.Record(id).Final {
 			t.editRecord(id, func(r *stored) { r.Final = false })
 		}
@@ -152,6 +152,8 @@ func (t *Table) DropLasting(id lease.ShardID) {
 func (t *Table) editRecord(id lease.ShardID, change func(*stored)) {
 	s, next := t.Shard(id), &t.edited.record
 	switch {
+	case t.UnderFormerRules(): // Those rules had none of these records.
+		return
 	case s.Absent(): // Another server may have removed it already.
 		return
 	case s.Form == noRecord && s.Format9:
@@ -350,17 +352,14 @@ func GenerationSince(n *lease.Node, r *pb.RegisterRequest) uint64 {
 func (t *Table) Remember(id lease.ShardID, n *lease.Node) {
 	s, r := t.Shard(id), t.Record(id)
 	mayBeBare := r.Kind == succession.None && s.LastToken() != 0 && (s.Token == 0 || n.Positioned || t.Node(s.Holder).Positioned)
-	if t.Rules >= wire.RulesOf10 && len(s.Entries()) > 0 && (r.Kind == succession.Bare || mayBeBare) {
+	if len(s.Entries()) > 0 && (r.Kind == succession.Bare || mayBeBare) {
 		t.editRecord(id, func(r *stored) { r.Remember(n.Name) })
 	}
 }
 
 // RecordEnd takes a lease that is about to end.
 func (t *Table) RecordEnd(id lease.ShardID, how lease.Ending) {
-	switch s := t.Shard(id); {
-	case t.Rules < wire.RulesOf10:
-		t.BequeathFloor(id, s.Token, how)
-	case s.Format9 || !simple(s) && !t.Record(id).Leaving.IsZero():
+	if s := t.Shard(id); s.Format9 || !simple(s) && !t.Record(id).Leaving.IsZero() {
 		t.editRecord(id, func(r *stored) { r.Ended(how == lease.HandedOver) })
 	}
 }
@@ -368,12 +367,7 @@ func (t *Table) RecordEnd(id lease.ShardID, how lease.Ending) {
 // RecordGrant takes a vacant shard that is about to be granted, and the command's Choice for it, if there is one.
 func (t *Table) RecordGrant(id lease.ShardID, n *lease.Node, accepted bool, choice *wire.Choice) {
 	s := t.Shard(id)
-	switch {
-	case t.Rules < wire.RulesOf10:
-		t.Overrule(id, accepted)
-		t.Succeed(id, n, accepted)
-		return
-	case choice == nil && !s.Format9 && (s.Form == noRecord || !accepted && (s.Form == flatSettled || t.Record(id).Settled())):
+	if choice == nil && !s.Format9 && (s.Form == noRecord || !accepted && (s.Form == flatSettled || t.Record(id).Settled())) {
 		return
 	}
 	g := succession.Grant{Winner: n.Name, Token: t.Revision(), Accepted: accepted, Chosen: choice != nil, Choice: DecodeChoice(choice)}

@@ -21,6 +21,13 @@ import (
 // to answer.
 func (t *Table) Apply(now mono.Instant, cmd *wire.Command) *pb.Answer {
 	t.Begin(cmd)
+	if t.UnderFormerRules() {
+		return formerRules{t}.apply(now, cmd)
+	}
+	return t.apply(now, cmd)
+}
+
+func (t *Table) apply(now mono.Instant, cmd *wire.Command) *pb.Answer {
 	switch k := cmd.Kind.(type) {
 	case *wire.Command_Call:
 		return t.applyCall(now, k.Call, cmd.Choices)

@@ -89,10 +89,11 @@ func (t *Table) record(id lease.ShardID, r *wire.Shard) {
 	*r = wire.Shard{}
 	if !plain(s) {
 		*r = wire.Shard{
-			Successor: t.NameOf(s.Successor), Revoked: s.Revoked(), Deserted: s.Deserted, LeftBy: t.NameOf(s.LeftBy), Known: t.KnownRecord(id),
+			Successor: t.NameOf(s.Successor), Revoked: s.Revoked(), Deserted: s.Deserted, LeftBy: t.NameOf(s.LeftBy),
 			OnlyKept: s.Unused() && s.KeptCount > 0, PinnedTo: t.PinnedName(id), Retired: s.Retired, HandedOver: s.HandedOver && s.Successor != 0,
-			Succession: t.SuccessionOf(id), Late: s.RevokedLate() && !t.SuccessionOf(id).GetLate() && t.Rules >= wire.RulesOf10,
+			Late: s.RevokedLate(),
 		}
+		t.StoreFormat9(id, r)
 	}
 	var common lease.ShardRecord
 	t.PlainRecord(id, s, &common)

@@ -44,9 +44,6 @@ func (t *Table) evict(now mono.Instant, m *wire.Evict) {
 		}
 		t.EndIncarnation(now, n)
 		t.DropKept(n)
-		if t.Rules < wire.RulesOf9 {
-			t.Bequeath(n)
-		}
 		t.UnpinAll(n)
 		if m.Forget {
 			t.forget(n, record)

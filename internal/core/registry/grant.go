@@ -5,7 +5,6 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/former"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/records"
@@ -21,10 +20,14 @@ func (t *Table) refuseAcquire(n *lease.Node, s *lease.Shard, shard string, r lea
 		return refusal
 	case t.Embargoed():
 		return pb.Refuse(pb.Reason_RESERVED, "%s", t.WhyEmbargoed()).After(time.Second)
-	case n.Drained && (!s.FallsBackOn(n.ID) || t.OfFormat5() && t.HasUndrained(s)): // Whether it is the last resort, only the leader can tell.
-		return pb.Refuse(pb.Reason_RESERVED, "node %s is drained", n.Name)
+	case n.Drained && !s.FallsBackOn(n.ID): // Whether it is the last resort, only the leader can tell.
+		return refuseDrained(n)
 	}
 	return cmp.Or(t.RefuseRetired(s, shard), t.RefusePaused(n, s), t.RoomForLease(n, s))
+}
+
+func refuseDrained(n *lease.Node) *pb.Refusal {
+	return pb.Refuse(pb.Reason_RESERVED, "node %s is drained", n.Name)
 }
 
 // Unrecorded reports whether the acquire renews a lease under a request id that the log has not seen. It
@@ -32,7 +35,7 @@ func (t *Table) refuseAcquire(n *lease.Node, s *lease.Shard, shard string, r lea
 func (t *Table) Unrecorded(r *pb.AcquireRequest) bool {
 	n, _ := t.Current(r.Node, r.Incarnation)
 	s := t.Shard(t.ShardNamed(r.Shard))
-	return n != nil && s.HeldBy(n) && r.RequestId > s.Terms().Request && (s.Terms().TTL == r.Ttl.AsDuration() || t.Rules < former.RulesOf7)
+	return n != nil && s.HeldBy(n) && r.RequestId > s.Terms().Request && s.Terms().TTL == r.Ttl.AsDuration()
 }
 
 // MayRecord reports whether such an acquire may be proposed now. Behind a release or an expiry it would find the shard vacant, and
@@ -63,9 +66,12 @@ func (t *Table) acquire(now mono.Instant, r *pb.AcquireRequest, chosen records.C
 // grant gives a vacant shard to a node, under the present revision.
 func (t *Table) grant(now mono.Instant, id lease.ShardID, n *lease.Node, r lease.Terms, choice *wire.Choice) lease.Token {
 	s := t.Shard(id)
+	if t.UnderFormerRules() {
+		formerRules{t}.beforeGrant(id, n)
+	}
 	t.RecordGrant(id, n, s.Successor == n.ID && !s.HandedOver, choice)
 	t.UnmarkLeft(id)
-	if !t.Paused(s) || t.Rules < wire.RulesOf9 { // Otherwise the pin is needed again if the promotion fails.
+	if !t.Paused(s) { // Otherwise the pin is needed again if the promotion fails.
 		t.Pin(id, nil)
 	}
 	t.BeginLease(now, id, n, r)
@@ -108,11 +114,18 @@ type observer struct{ *Table }
 
 func (t observer) LeaseEnding(id lease.ShardID, n *lease.Node, how lease.Ending) {
 	s := t.Shard(id)
-	died := how == lease.Lost && !s.Revoked() && !t.OfFormat5()
-	failed := (how == lease.ReplicaDown || how == lease.NeverLed) && t.Rules >= wire.RulesOf9
+	died := how == lease.Lost && !s.Revoked()
+	failed := how == lease.ReplicaDown || how == lease.NeverLed
 	if died || failed {
 		s.Successor = 0 // The holder has finished nothing for that node. Another may be further ahead.
 	}
+	t.noteVacancy(id, n, how)
+	t.RecordEnd(id, s.Ending)
+}
+
+// noteVacancy notes who held a shard whose lease is ending, and how the lease ended.
+func (t *Table) noteVacancy(id lease.ShardID, n *lease.Node, how lease.Ending) {
+	s := t.Shard(id)
 	switch {
 	case s.RevokedLate():
 		how = lease.TooLate
@@ -121,15 +134,11 @@ func (t observer) LeaseEnding(id lease.ShardID, n *lease.Node, how lease.Ending)
 	}
 	continuous := s.GrantedTo(n) && s.Candidate(n.ID) != nil && t.Intact(id, n) // Otherwise no end of a candidacy would clear it.
 	s.Vacancy = lease.Vacancy{LastHolder: n.ID, Failover: t.noteEnd(n, s, how), Ending: how, Continuous: continuous}
-	t.RecordEnd(id, how)
 }
 
 func (t observer) LeaseEnded(id lease.ShardID, n *lease.Node) {
 	s := t.Shard(id)
 	s.Deserted = false
-	if t.Rules < wire.RulesOf10 {
-		s.SetLastToken(0)
-	}
 	if s.Entry(n.ID) < 0 {
 		t.Remember(id, n)
 	}
@@ -143,7 +152,6 @@ func (t observer) LeaseRevoked(id lease.ShardID) {
 	t.OutdateMoves(s)
 	if s.RevokedLate() {
 		s.Successor = 0 // As when the holder dies.
-		t.NoteLateInFormat9(id)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/claims"
-	"tenure/internal/core/former"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/records"
@@ -36,11 +35,18 @@ func (t *Table) refuseLate(r *pb.RegisterRequest) *pb.Refusal {
 		return t.forgotten.refuseRegister(r, false)
 	case n.ToldOf(r) != nil:
 		return nil
-	case r.IfNoneSince == nil && t.Rules >= former.RulesOf8:
+	case r.IfNoneSince == nil:
 		return pb.Refuse(pb.Reason_TOO_OLD, "node %s has registered before; to supersede that process, ask again with if_none_since %d", r.Node, t.Revision())
-	case r.IfNoneSince != nil && n.Incarnation > *r.IfNoneSince:
+	case n.Incarnation > *r.IfNoneSince:
 		return pb.Refuse(pb.Reason_TOO_OLD, "node %s has registered since revision %d; ask again with a later one", r.Node, *r.IfNoneSince)
-	case slices.Contains(n.RetiredRequestIds, r.RequestId):
+	default:
+		return t.refuseSpentID(n, r)
+	}
+}
+
+// refuseSpentID refuses a request whose id has begun an incarnation before.
+func (t *Table) refuseSpentID(n *lease.Node, r *pb.RegisterRequest) *pb.Refusal {
+	if slices.Contains(n.RetiredRequestIds, r.RequestId) {
 		return pb.Refuse(pb.Reason_TOO_OLD, "request %d began an incarnation of node %s that has long ended; ask with a new id", r.RequestId, r.Node)
 	}
 	return t.forgotten.refuseRegister(r, true)
@@ -74,12 +80,13 @@ func (t *Table) register(now mono.Instant, r *pb.RegisterRequest, within pb.Pref
 		t.NoteRestart(now, n)
 	}
 	unconfirmed := t.LeaveUnconfirmed(n)
+	dated := r.IfNoneSince != nil && *r.IfNoneSince < t.Revision() // A date in the future would stop no late copy.
+	return t.renewRecord(now, n, r, within, unconfirmed, dated)
+}
 
-	dated := r.IfNoneSince != nil && (*r.IfNoneSince < t.Revision() || t.Rules < former.RulesOf8) // A date in the future would stop no late copy.
+// renewRecord gives a node the record of its new incarnation.
+func (t *Table) renewRecord(now mono.Instant, n *lease.Node, r *pb.RegisterRequest, within pb.Prefixes, unconfirmed, dated bool) *pb.RegisterResponse {
 	recent, retired := remembering(n, r, t.Revision(), dated)
-	if t.OfFormat5() {
-		retired = nil
-	}
 	t.CountSpellings(n.Name, n.Zone, -1)
 	t.CountSpellings(n.Name, r.Zone, +1)
 	t.BeginIncarnation(now, n, &wire.Node{
@@ -101,7 +108,7 @@ func (t *Table) register(now mono.Instant, r *pb.RegisterRequest, within pb.Pref
 	n.Reach = claims.Reach{Within: within}
 
 	_, kept := n.Candidacies()
-	if r.RequestId != 0 && t.Rules >= former.RulesOfOneAnswer {
+	if r.RequestId != 0 {
 		recent[len(recent)-1].Kept = uint32(kept)
 	}
 	return &pb.RegisterResponse{Incarnation: n.Incarnation, Kept: uint32(kept)}
@@ -109,7 +116,7 @@ func (t *Table) register(now mono.Instant, r *pb.RegisterRequest, within pb.Pref
 
 // dateOfNewcomer is that of a new node's drain. One of the same name may have been forgotten, and a drain that was meant for that is not for this.
 func (t *Table) dateOfNewcomer() uint64 {
-	if t.forgotten.revision == 0 || t.Rules < wire.RulesOf9 {
+	if t.forgotten.revision == 0 {
 		return t.forgotten.revision
 	}
 	return t.Revision()

@@ -16,7 +16,7 @@ const maxMeasuring = 4 * pb.MaxShards
 
 // Report proposes what a node has said.
 func (o *LeaderState) Report(m *wire.Reported) {
-	if o.Rules < wire.RulesOf10 {
+	if o.UnderFormerRules() {
 		o.reportInFormat9(m)
 	} else {
 		o.Propose(&wire.Command{Kind: &wire.Command_Reported{Reported: m}})
@@ -28,17 +28,20 @@ func (o *LeaderState) NotePositioned(n *lease.Node) {
 	o.learn(&wire.Learned{Positioned: []string{n.Name}})
 }
 
+func (o *LeaderState) learn(m *wire.Learned) {
+	if len(m.Shards)+len(m.Positioned) > 0 {
+		o.Propose(&wire.Command{Kind: &wire.Command_Learned{Learned: m}})
+	}
+}
+
 // Attach gives a command that asks for shards its choices. It must be proposed next.
 func (o *LeaderState) Attach(cmd *wire.Command, choices []*wire.Choice) {
-	if o.Rules < wire.RulesOf10 {
+	if o.UnderFormerRules() {
 		o.chooseInFormat9(cmd.GetCall(), choices)
 	} else {
 		cmd.Choices = choices
 	}
 }
-
-// HasEpochs reports whether the cluster's version can log epochs and quorums.
-func (o *LeaderState) HasEpochs() bool { return o.Rules >= wire.RulesOf10 }
 
 // MayMeasure reports whether the log has room for more measurements. One that is dropped is asked for again.
 func (o *LeaderState) MayMeasure() bool { return o.measuring < maxMeasuring }

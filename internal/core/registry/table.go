@@ -2,7 +2,7 @@
 // and gathers what they have changed for the store. Each part embeds the one before it, and knows nothing of those after:
 //
 //	lease      who holds each shard, and until when. The proof that two nodes never hold one needs no other part.
-//	former     the rules under which a command was logged, and the records of format 9
+//	former     what earlier rules did differently, for replaying old logs
 //	embargo    why nothing is granted after a restore, or while history is lost
 //	records    what the choice of a holder goes by
 //	candidacy  who stands for each shard
@@ -46,8 +46,8 @@ type local struct {
 func NewTable(head *wire.Head) *Table {
 	t := &Table{forgotten: forgotten{revision: head.GetForgotten(), requests: map[uint64]bool{}}}
 	t.history.History = failovers.New()
-	leases := lease.New(head.GetRevision(), observer{t})
-	candidacies := candidacy.New(records.New(embargo.New(former.New(leases), head)), t.enlist)
+	leases := lease.New(head.GetRevision(), observerByRules{observer{t}})
+	candidacies := candidacy.New(records.New(embargo.New(former.New(leases), head)), formerRules{t}.enlist)
 	t.Table = sponsors.New(orders.New(candidacies, head, t.History()))
 	return t
 }
@@ -91,7 +91,6 @@ func (t *Table) LoadShard(record *wire.Shard) bool {
 		}
 		t.MarkLeft(id, n)
 	}
-	record.Late = record.Late || record.Succession.GetLate()
 	if !t.LoadFormat9(id, record) || !t.LoadLease(id, record) {
 		return false
 	}
@@ -129,20 +128,4 @@ func (t *Table) StrandedBy(s *lease.Shard) *lease.Node {
 		}
 	}
 	return nil
-}
-
-// NoteUpgrade takes the entry that raises the cluster to a version.
-func (t *Table) NoteUpgrade(to uint32) {
-	if t.Rules < wire.RulesOf9 && t.NodeCount() > 0 {
-		t.EditOrders().Upgraded = true
-	}
-	if t.Rules >= wire.RulesOf10 || wire.RulesAt(to) < wire.RulesOf10 {
-		return
-	}
-	// A vacant shard has kept no last token, and its next grant would pass for its first. The revision is no lower than any that it has had.
-	for id := lease.ShardID(1); id <= t.LastShard(); id++ {
-		if s := t.Shard(id); s.Token == 0 && !s.Unused() {
-			t.EditShard(id).SetLastToken(lease.Token(t.Revision()))
-		}
-	}
 }

@@ -223,7 +223,7 @@ func (m *Memory) ApplyBatch(now mono.Instant, e *raftpb.Entry, batch *wire.Batch
 		case cmd.GetCall().GetSetSpares() != nil:
 			answers[i] = m.setSpares(cmd.GetCall())
 		case cmd.GetCall().GetBan() != nil:
-			answers[i] = m.ban(cmd.GetCall(), batch.Rules)
+			answers[i] = m.ban(cmd.GetCall())
 		default:
 			answers[i] = answer
 		}
@@ -231,11 +231,11 @@ func (m *Memory) ApplyBatch(now mono.Instant, e *raftpb.Entry, batch *wire.Batch
 	return answers, nil
 }
 
-func (m *Memory) ban(c *pb.Call, rules uint32) *pb.Answer {
+func (m *Memory) ban(c *pb.Call) *pb.Answer {
 	if late, refusal := m.Leases.Judge(c, "the list of bans", m.Bans.GetRevision(), m.Bans.Has(c.GetBan()) && m.Leases.DoneAt(c) != 0); late {
 		return unless(refusal)
 	}
-	if refusal := m.Bans.RefuseEarlier(c.GetBan()); refusal != nil && rules >= wire.RulesOf9 {
+	if refusal := m.Bans.RefuseEarlier(c.GetBan()); refusal != nil && !m.tookAnyBan() {
 		return refusal.Answer()
 	}
 	list, refusal := m.Bans.Apply(c.GetBan(), c.Certificate, m.Leases.Revision())

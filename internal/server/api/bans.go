@@ -12,6 +12,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/bans"
+	"tenure/internal/core/former"
 	"tenure/internal/core/wire"
 	"tenure/internal/network/certs"
 )
@@ -32,7 +33,7 @@ func (s clusterService) vetServerBan(ctx context.Context, r *pb.BanRequest) erro
 		return err
 	}
 	view := s.host.Status.Load().View
-	if wire.RulesAt(view.Configuration.VersionInForce()) < wire.RulesOf10 { // An older server would keep its links.
+	if former.InForceAt(view.Configuration.VersionInForce()) { // An older server would keep its links.
 		return s.refusedAt(connOf(ctx), pb.Refuse(pb.Reason_INVALID, "a server can be banned only at version 10; run `tenure cluster upgrade` first"))
 	}
 	if s.Certs == nil {
@@ -94,7 +95,7 @@ func (s *server) refuseCertificate(caller certs.Caller) *pb.Refusal {
 		return errExpired
 	case s.host.Banned(caller.Certificate):
 		return bans.Refusal(caller.Certificate)
-	case caller.Unscoped && wire.RulesAt(s.host.Status.Load().View.Configuration.VersionInForce()) >= wire.RulesOf10: // Not in mid-upgrade.
+	case caller.Unscoped && !former.InForceAt(s.host.Status.Load().View.Configuration.VersionInForce()): // Not in mid-upgrade.
 		return pb.Refuse(pb.Reason_UNAUTHENTICATED, "the certificate of %v does not say which shards or keys it is for; "+
 			"issue it with the alternative name URI:tenure://prefix/PREFIX, or URI:%s", caller, certs.AllShardsURI)
 	}

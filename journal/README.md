@@ -179,6 +179,7 @@ Older entries use older names: *desk* is now the dispatcher, *office* the leader
 | [host-and-api](code/host-and-api.md) | the server in two halves: a host with the loop and the disks, and an API | stands | one package, `404742ec` |
 | [observing](code/observing.md) | watching a server without slowing it | stands; our own histogram is gone | our histogram, `2327fa7` |
 | [unreleased-work](code/unreleased-work.md) | which features are in the history and not in the tree, and why | a record |  |
+| [old-rules](code/old-rules.md) | old rules live in one place, for replay only | stands | a condition in each function, `404742ec` |
 | [architecture-in-detail](code/architecture-in-detail.md) | each mechanism, with its timings and bounds | a record |  |
 | [words](code/words.md) | the longer glossary, which older entries use | a record |  |
 | [earlier-changes](code/earlier-changes.md) | the long changelog, up to version 10 | a record |  |

@@ -174,8 +174,11 @@ func TestAWatchOfAQuietKeyResumesFromBeforeTheWindow(t *testing.T) {
 	start := e.put("/lock", "", 0).Revision + 1
 	e.put("/changed", "", 0)
 	must(e.DeleteRange(t.Context(), &etcd.DeleteRangeRequest{Key: []byte("/deleted")}))
-	for range 34 { // Each event has the value before it too.
-		e.put("/another", strings.Repeat("v", 1<<20), 0)
+	// Each event has the value before it too. The value is sent only once, since starved servers take seconds to replicate a megabyte.
+	e.put("/another", strings.Repeat("v", 1<<20), 0)
+	for range 33 {
+		_, err := e.Put(within(t, patience), &etcd.PutRequest{Key: []byte("/another"), IgnoreValue: true})
+		check(t, err)
 	}
 	watch := func(key string) etcd.Watch_WatchClient {
 		stream := must(e.Watch(within(t, patience)))

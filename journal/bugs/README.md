@@ -57,6 +57,7 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 
 | bug | what went wrong | now |
 |---|---|---|
+| [busy-node-misses-a-notice](busy-node-misses-a-notice.md) | a node that always had an acquire in the log was never told again | fixed |
 | [busy-team-loses-its-leases](busy-team-loses-its-leases.md) | a caller's reads on other connections end its own leases, beyond 16 | fixed |
 | [own-reads-cost-the-lease](own-reads-cost-the-lease.md) | large reads on a narrow link filled both of a node's sessions | fixed |
 | [large-read-pins-a-bad-follower](large-read-pins-a-bad-follower.md) | large reads keep a node's writes at a server with a bad link | fixed |

@@ -262,8 +262,7 @@ func (c *Chooser) repeat(now mono.Instant) {
 		}
 		switch budget--; {
 		case sent.open == 0:
-		case sent.roster != nil && c.flooded(now), c.leaderState.Accepting(c.leaderState.Node(sent.node)):
-			// It is our log that is slow. The node has answered, or will when its last accept is through.
+		case sent.roster != nil && c.flooded(now), c.awaitsOurLog(sent):
 			c.window.extend(now, sent)
 		case sent.roster != nil:
 			budget -= len(sent.roster.lots)
@@ -273,6 +272,17 @@ func (c *Chooser) repeat(now mono.Instant) {
 			c.repeatNotice(now, sent)
 		}
 	}
+}
+
+// awaitsOurLog reports whether the node of a notice has answered, or will when its last accept is through. An acquire of another shard
+// holds up no answer, and a node may always have one in the log.
+func (c *Chooser) awaitsOurLog(sent *notice) bool {
+	n := c.leaderState.Node(sent.node)
+	takenUp := func(id lease.ShardID) bool {
+		b := c.vacancies.at(id).bid(sent.node)
+		return b != nil && b.accepted
+	}
+	return c.leaderState.Accepting(n) || c.leaderState.Acquiring(n) && slices.ContainsFunc(sent.shards, takenUp)
 }
 
 func (c *Chooser) repeatNotice(now mono.Instant, sent *notice) {

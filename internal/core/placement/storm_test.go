@@ -232,6 +232,36 @@ func TestASlowLogPassesNobodyOverAndIsGivenNoMore(t *testing.T) {
 	}
 }
 
+// leaveInTheLog proposes an acquire that is never applied.
+func (f *fleet) leaveInTheLog(node, shard string) {
+	f.leaderState.Propose(command(pb.CallOf(&pb.AcquireRequest{Shard: shard, Node: node, Incarnation: f.incarnation(node)})))
+	f.leaderState.TakeProposals()
+}
+
+func TestANodeThatIsAlwaysAcquiringOtherShardsIsToldAgainWhatItHasMissed(t *testing.T) {
+	f := canvassed(t)
+	f.leaveInTheLog("n3", "x")
+	f.bid("a", 7, 8)
+	f.run(repeatEvery + tick)
+	f.expect("n3 canvass a")
+	f.bid("a", 7, 8, 9)
+	f.expect("n3 invite a")
+	f.run(repeatEvery + tick)
+	f.expect("n3 invite a")
+}
+
+func TestAnInvitationThatAnAcquireHasTakenUpWaitsForASlowLog(t *testing.T) {
+	f := canvassed(t)
+	f.bid("a", 8, 8, 7)
+	f.expect("n1 invite a")
+	if !f.permits("a", "n1") {
+		t.Fatal("the node that was invited may not acquire the shard")
+	}
+	f.leaveInTheLog("n1", "a")
+	f.run(2 * timesTold * repeatEvery)
+	f.expect()
+}
+
 func TestAnswersThatQueueBehindOtherCallsAreWaitedFor(t *testing.T) {
 	f := canvassed(t)
 	f.bid("a", 9, 8, 7)

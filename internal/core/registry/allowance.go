@@ -61,6 +61,6 @@ func (o *LeaderState) costOfWalk(node string) (*lease.Node, time.Duration) {
 	if n == nil {
 		return nil, 0
 	}
-	leases := min(len(n.Held)+o.backlog.asking[node]*pb.MaxShards, o.Limits.Share)
+	leases := min(len(n.Held)+(o.backlog.accepting[node]+o.backlog.acquiring[node])*pb.MaxShards, o.Limits.Share)
 	return n, lease.LookCost * time.Duration(leases)
 }

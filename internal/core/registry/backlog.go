@@ -16,9 +16,9 @@ type Backlog struct {
 }
 
 type backlog struct {
-	weight int
-	asking map[string]int // Accepts and acquires, by node.
-	bulk   map[bulkID]int
+	weight               int
+	accepting, acquiring map[string]int // By node.
+	bulk                 map[bulkID]int
 }
 
 // A bulkID is what all copies of an accept or a stand have in common. Those are the calls that can name thousands of
@@ -36,15 +36,19 @@ func bulkIDOf(call *pb.Call) bulkID {
 	return id
 }
 
-func newBacklog() backlog { return backlog{asking: map[string]int{}, bulk: map[bulkID]int{}} }
+func newBacklog() backlog {
+	return backlog{accepting: map[string]int{}, acquiring: map[string]int{}, bulk: map[bulkID]int{}}
+}
 
 func (b *backlog) count(call *pb.Call, by int) {
 	if kind := call.Kind(); call != nil && kind.Class == pb.Grants {
 		b.weight += by * kind.Weight
 	}
-	if call.GetAccept() != nil || call.GetAcquire() != nil {
-		node, _ := call.Actor()
-		index.Count(b.asking, node, by)
+	if r := call.GetAccept(); r != nil {
+		index.Count(b.accepting, r.Node, by)
+	}
+	if r := call.GetAcquire(); r != nil {
+		index.Count(b.acquiring, r.Node, by)
 	}
 	if id := bulkIDOf(call); id != (bulkID{}) {
 		index.Count(b.bulk, id, by)
@@ -53,13 +57,16 @@ func (b *backlog) count(call *pb.Call, by int) {
 
 // Backlog is what placement paces itself by.
 func (o *LeaderState) Backlog() Backlog {
-	return Backlog{o.backlog.weight + o.Expiring()/4, len(o.backlog.asking) > 0, o.Sweeping()}
+	return Backlog{o.backlog.weight + o.Expiring()/4, len(o.backlog.accepting)+len(o.backlog.acquiring) > 0, o.Sweeping()}
 }
 
-// Accepting reports whether an accept or an acquire of the node's is on its way through the log.
-func (o *LeaderState) Accepting(n *lease.Node) bool { return o.backlog.asking[n.Name] > 0 }
+// Accepting reports whether an accept of the node's is on its way through the log.
+func (o *LeaderState) Accepting(n *lease.Node) bool { return o.backlog.accepting[n.Name] > 0 }
 
-// AcceptInLog reports whether that is so of the accept with a request id.
+// Acquiring reports whether an acquire is.
+func (o *LeaderState) Acquiring(n *lease.Node) bool { return o.backlog.acquiring[n.Name] > 0 }
+
+// AcceptInLog reports whether the accept with a request id is.
 func (o *LeaderState) AcceptInLog(node string, incarnation, request uint64) bool {
 	return o.backlog.bulk[bulkID{node: node, incarnation: incarnation, accept: request}] > 0
 }

@@ -57,6 +57,8 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 
 | bug | what went wrong | now |
 |---|---|---|
+| [stuck-shard-is-not-listed](stuck-shard-is-not-listed.md) | a shard that waited for an operator's word was in no list | fixed |
+| [second-flag-is-dropped](second-flag-is-dropped.md) | three commands succeeded though they had dropped a part of what was typed | fixed |
 | [busy-node-misses-a-notice](busy-node-misses-a-notice.md) | a node that always had an acquire in the log was never told again | fixed |
 | [busy-team-loses-its-leases](busy-team-loses-its-leases.md) | a caller's reads on other connections end its own leases, beyond 16 | fixed |
 | [own-reads-cost-the-lease](own-reads-cost-the-lease.md) | large reads on a narrow link filled both of a node's sessions | fixed |

@@ -160,6 +160,17 @@ func (o *LeaderState) whyStuck(n *lease.Node, s *lease.Shard) string {
 		"start one of them with its state file, or make sure that %[1]s is stopped and run `tenure lease revoke --holder-is-stopped`", n.Name, strings.Join(names, ", "))
 }
 
+// WhyStuck is empty unless the shard has a lease that no sponsor has retracted in time.
+func (o *LeaderState) WhyStuck(now mono.Instant, id lease.ShardID) string {
+	if len(o.rounds) == 0 {
+		return ""
+	}
+	if s := o.table.Shard(id); s.Token != 0 && o.stuck(now, o.table.Node(s.Holder), s) {
+		return o.whyStuck(o.table.Node(s.Holder), s)
+	}
+	return ""
+}
+
 // Status is nil in a cluster that has had no berth.
 func (o *LeaderState) Status() *pb.Failsafe {
 	if !o.table.HadSponsors() {

@@ -14,7 +14,7 @@ func OfFailsafe(f *pb.Failsafe) (problems []string) {
 		problems = append(problems, AwaitsOldNodes)
 	}
 	if f.GetStuck() > 0 {
-		problems = append(problems, "no sponsor can end the lease of "+shards(f.Stuck, f.SomeStuck))
+		problems = append(problems, "no sponsor can end the lease of "+shards(f.Stuck, f.SomeStuck)+"; see `tenure lease list --unled`")
 	}
 	return problems
 }

@@ -249,6 +249,23 @@ func TestAListChangesOnlyOnceAndOnlyWhileItsLeaseCanBeRenewed(t *testing.T) {
 	s.leadsOnFor(ttl)
 }
 
+func TestAShardThatWaitsForTheWordIsListedAsUnledWithThatReason(t *testing.T) {
+	s := newStory(t)
+	listed := func() []*pb.Lease { return s.ask(&pb.FindLeasesRequest{Unled: true}).GetFindLeases().GetLeases() }
+	if found := listed(); len(found) != 0 {
+		t.Errorf("while its holder is heard, the list has %v", found)
+	}
+	s.lean()
+	for _, revoked := range []bool{false, true} {
+		if revoked {
+			s.ask(&pb.RevokeRequest{Shard: shard, Token: s.token})
+		}
+		if found := listed(); len(found) != 1 || found[0].Token != s.token || !strings.Contains(found[0].WhyUnled, "--holder-is-stopped") {
+			t.Errorf("its lease is revoked: %t, and the list has %v", revoked, found)
+		}
+	}
+}
+
 func TestTheWordThatAHolderIsStoppedIsFollowedByAWholeTTL(t *testing.T) {
 	for name, restart := range map[string]bool{"under one leader": false, "through a restart": true} {
 		t.Run(name, func(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
+	"tenure/internal/core/mono"
 	"tenure/internal/core/state"
 )
 
@@ -55,14 +56,26 @@ func (d *dispatcher) unledAfter(id lease.ShardID, req *pb.FindLeasesRequest) (fo
 			return found, id
 		}
 		id++
-		if heldAreLed && d.leaderState.Shard(id).Token != 0 {
-			continue
+		l := d.describeStuck(now, id, req.Prefix)
+		if l == nil && (!heldAreLed || d.leaderState.Shard(id).Token == 0) {
+			l = d.chooser.Unled(now, id, req.Prefix)
 		}
-		if l := d.chooser.Unled(now, id, req.Prefix); l != nil {
+		if l != nil {
 			found = append(found, l)
 		}
 	}
 	return found, 0
+}
+
+// describeStuck returns nil unless the shard has the prefix, and waits for a sponsor's retraction or an operator's word.
+func (d *dispatcher) describeStuck(now mono.Instant, id lease.ShardID, prefix string) *pb.Lease {
+	why := d.leaderState.Failsafe.WhyStuck(now, id)
+	if why == "" || !strings.HasPrefix(d.leaderState.Shard(id).Name, prefix) {
+		return nil
+	}
+	l := d.leaderState.Lease(d.leaderState.Shard(id).Name)
+	l.WhyUnled = why
+	return l
 }
 
 // heldAfter is like unledAfter, for a node's leases.

@@ -49,10 +49,17 @@ func describeOtherHistories(status *pb.StatusResponse) string {
 type clusterAcceptLoss struct {
 	// LeasesEnded gains the minute for which nothing is granted after an acceptance. It is off because a lease of the lost history
 	// may still run. Turn it on when that history has been stopped for long enough, or a node has only lied. See journal/bugs/acceptance-has-gaps.md.
-	LeasesEnded bool `env:"-" help:"Grant at once, and not after a minute. This is your word that the lost history has been stopped for your longest ttl and --promote-time, or never existed."`
+	LeasesEnded bool `env:"-" help:"Grant at once, and not after a minute. This is your word that the lost history has been stopped for your longest ttl and --promote-time, or never existed. A node with the failsafe leads on for longer, so each must be stopped, or have been restarted since."`
 	// HadSponsors gains the wait for old nodes where the cluster has forgotten that it needs one. It is off because the cluster usually knows.
 	// Turn it on if the failsafe was first used in the lost history. See journal/leases/failsafe.md.
 	HadSponsors bool `env:"-" help:"Nodes had the failsafe in the lost history, so grant nothing until 'tenure cluster lift-embargo'."`
+}
+
+func (c clusterAcceptLoss) Validate() error {
+	if c.LeasesEnded && c.HadSponsors {
+		return errors.New("--leases-ended grants at once, and --had-sponsors waits for the old nodes to be stopped; give only one")
+	}
+	return nil
 }
 
 func (c clusterAcceptLoss) Run(ctx context.Context, p *program, o *operator.Operator) error {

@@ -14,3 +14,11 @@ func TestACallThatFoundNoLossPassesForNoAcceptance(t *testing.T) {
 		}
 	}
 }
+
+func TestTheWaitForOldNodesIsNotDroppedInSilenceBesideTheWordThatLeasesHaveEnded(t *testing.T) {
+	for _, c := range []clusterAcceptLoss{{}, {LeasesEnded: true}, {HadSponsors: true}, {LeasesEnded: true, HadSponsors: true}} {
+		if err := c.Validate(); (err != nil) != (c.LeasesEnded && c.HadSponsors) {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}

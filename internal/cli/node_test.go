@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -109,5 +110,16 @@ func TestAMoveThatIsCalledOffIsNotDoneByADeadProcess(t *testing.T) {
 	p := &program{stdout: io.Discard, stderr: io.Discard, Timeout: time.Minute}
 	if (&leaseMove{Shard: "x", Node: "a"}).Run(t.Context(), p, &operator.Operator{Leases: &calledOff{}, Cluster: anyCluster{}}) == nil {
 		t.Error("it has succeeded")
+	}
+}
+
+func TestASecondZoneIsRefusedAndNotTakenInPlaceOfTheFirst(t *testing.T) {
+	for _, command := range []string{"node can-stop", "node drain"} {
+		if err := parseWith(t, command+" --zone a --zone b"); err == nil || !strings.Contains(err.Error(), "one zone") {
+			t.Errorf("%s with two zones: %v", command, err)
+		}
+		if err := parseWith(t, command+" --zone a", "TENURE_CAN_STOP_ZONE=b", "TENURE_DRAIN_ZONE=b"); err != nil {
+			t.Errorf("%s with one zone, beside a variable: %v", command, err)
+		}
 	}
 }

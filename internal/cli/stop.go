@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/alecthomas/kong"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/operator"
 	"tenure/internal/core/wire"
@@ -15,9 +17,19 @@ type keepFlag struct {
 	Keep uint32 `env:"TENURE_KEEP_REPLICAS" default:"1" placeholder:"N" help:"How many sound replicas each shard must be left with. A shard with a quorum also keeps its copies."`
 }
 
-func (f keepFlag) Validate() error {
-	if f.Keep == 0 {
+// Validate also refuses a second zone. Only the last would count, and success would seem to say that both may be switched off.
+func (f keepFlag) Validate(parsed *kong.Context) error {
+	zones := 0
+	for _, each := range parsed.Path {
+		if each.Flag != nil && each.Flag.Name == "zone" && !each.Resolved {
+			zones++
+		}
+	}
+	switch {
+	case f.Keep == 0:
 		return errors.New("--keep must be at least 1")
+	case zones > 1:
+		return errors.New("--zone takes one zone; drain several in turn, or give `tenure node can-stop` the names of all their nodes")
 	}
 	return nil
 }

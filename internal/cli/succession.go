@@ -153,6 +153,9 @@ func (c *leasePolicy) Validate() error {
 
 func (c *leasePolicy) Run(ctx context.Context, p *program, o *operator.Operator) error {
 	status, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
+	if err == nil {
+		err = c.refuseLists(status.Fleet.GetZones())
+	}
 	if err == nil && (c.Remove || c.sets()) {
 		if _, err = o.Leases.Policy(ctx, &pb.PolicyRequest{Policy: c.wanted(status.Policies), Remove: c.Remove, IfNoneSince: &status.Revision}); err == nil {
 			status, err = o.Cluster.Status(ctx, &pb.StatusRequest{})
@@ -193,10 +196,24 @@ func (c *leasePolicy) wanted(inForce []*pb.Policy) *pb.Policy {
 	return policy
 }
 
+// refuseLists refuses several zones in one word. They would forbid nothing, and the table would show them just as if they did.
+func (c *leasePolicy) refuseLists(known []*pb.Fleet_Zone) error {
+	for _, zone := range c.NeverZone {
+		if strings.Contains(zone, ",") && !isAmong(known, zone) {
+			return fmt.Errorf("%q would be one zone, with a comma in its name; give --never-zone once for each", zone)
+		}
+	}
+	return nil
+}
+
+func isAmong(known []*pb.Fleet_Zone, zone string) bool {
+	return slices.ContainsFunc(known, func(z *pb.Fleet_Zone) bool { return z.Name == zone })
+}
+
 // warnOfUnknownZones does not refuse them, since a zone is best forbidden before its first node starts.
 func (c *leasePolicy) warnOfUnknownZones(p *program, known []*pb.Fleet_Zone) {
 	for _, zone := range append(slices.Clone(c.NeverZone), *cmp.Or(c.PreferZone, new(""))) {
-		if zone != "" && !slices.ContainsFunc(known, func(z *pb.Fleet_Zone) bool { return z.Name == zone }) {
+		if zone != "" && !isAmong(known, zone) {
 			p.say("warning: the status shows no node in zone %q; check the name with `tenure node list`", zone)
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/backpressure"
 	"tenure/internal/core/timing"
+	"tenure/internal/process/delay"
 	"tenure/internal/process/mailbox"
 )
 
@@ -283,7 +284,7 @@ func (c *Conn) persist(ctx context.Context, attempt func(context.Context, grpc.C
 		if time.Since(began) > timing.ClientAttempt {
 			failures = 0 // A stream that has lasted is not one of a series.
 		}
-		pause(ctx, retryDelay(failures, pb.RefusalOf(err)))
+		delay.Sleep(ctx, retryDelay(failures, pb.RefusalOf(err)))
 		if ctx.Err() != nil {
 			return giveUp(whyEnded(ctx), trouble)
 		}

@@ -9,6 +9,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/timing"
+	"tenure/internal/process/delay"
 )
 
 // A follower that has kept a read for this long is taken to be gone. That leaves the leader time to answer within the promise.
@@ -51,7 +52,7 @@ func (f followers) Invoke(ctx context.Context, method string, request, reply any
 			}
 			return f.Conn.Invoke(ctx, method, request, reply, options...)
 		}
-		pause(ctx, retryDelay(0, refusal)) // The leader has no room for what all the followers turn away.
+		delay.Sleep(ctx, retryDelay(0, refusal)) // The leader has no room for what all the followers turn away.
 		if ctx.Err() != nil {
 			return withHint(giveUp(whyEnded(ctx), refusal), false)
 		}

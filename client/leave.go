@@ -7,6 +7,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/holder"
+	"tenure/internal/process/delay"
 )
 
 const (
@@ -39,7 +40,7 @@ func (n *Node) handOver(ctx context.Context) (unanswered time.Duration) {
 		} else if !more {
 			break
 		}
-		pause(ctx, leaveEvery)
+		delay.Sleep(ctx, leaveEvery)
 	}
 	return 0
 }

@@ -13,6 +13,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/timing"
+	"tenure/internal/process/delay"
 )
 
 // locate returns where a call should go, and the id of the cluster that it is meant for.
@@ -41,13 +42,6 @@ const refreshEvery = time.Second
 // hurryEvery paces the searches for overdue calls, however many those are. The leader may merely be busy.
 const hurryEvery = 100 * time.Millisecond
 
-func pause(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-}
-
 // follow keeps the configuration and the leader current. Answers do not carry the first, so a Conn could otherwise
 // talk to one leader, or be idle, while every other server that it knows is replaced.
 func (c *Conn) follow(ctx context.Context) {
@@ -67,7 +61,7 @@ func (c *Conn) follow(ctx context.Context) {
 		case !used:
 		case leader == "" || hurried:
 			_, _ = c.search(ctx, c.addresses()) // The next call will meet the same trouble, and tell of it.
-			pause(ctx, hurryEvery)
+			delay.Sleep(ctx, hurryEvery)
 		default:
 			_, _ = c.search(ctx, []string{leader})
 		}

@@ -10,6 +10,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/holder/routing"
+	"tenure/internal/process/delay"
 	"tenure/internal/process/mailbox"
 )
 
@@ -150,16 +151,16 @@ func (p *poll) keepAsking(ctx context.Context, address string) {
 		})
 		if said.err == nil {
 			go p.recallSoon(ctx, address)
-			pause(ctx, routing.StrangerBackoff)
+			delay.Sleep(ctx, routing.StrangerBackoff)
 		} else {
-			pause(ctx, retryDelay(failures, nil))
+			delay.Sleep(ctx, retryDelay(failures, nil))
 		}
 	}
 }
 
 // recallSoon finds a cluster's former configurations, unless the poll ends first. It nearly always does, which spares a fleet the handshakes.
 func (p *poll) recallSoon(ctx context.Context, address string) {
-	if pause(ctx, leaderGrace); p.recall == nil || ctx.Err() != nil {
+	if delay.Sleep(ctx, leaderGrace); p.recall == nil || ctx.Err() != nil {
 		return
 	}
 	attempt, cancel := context.WithTimeout(ctx, routing.OpenTimeout)
@@ -170,7 +171,7 @@ func (p *poll) recallSoon(ctx context.Context, address string) {
 }
 
 func (p *poll) discover(ctx context.Context) {
-	for ; ctx.Err() == nil; pause(ctx, refreshEvery) {
+	for ; ctx.Err() == nil; delay.Sleep(ctx, refreshEvery) {
 		addresses, err := p.cluster.discover(ctx)
 		addresses = slices.Clone(addresses)
 		rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })

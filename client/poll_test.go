@@ -11,6 +11,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/process/delay"
 	"tenure/verify/bubble"
 )
 
@@ -67,7 +68,7 @@ func TestAClientWithNoIDTakesOnlyTheClusterThatItsServersAgreeOn(t *testing.T) {
 			}
 			p := newPoll(cluster, func(_ *Cluster, ctx context.Context, address string) claim {
 				s, there := c.servers[address]
-				if pause(ctx, s.after); !there || ctx.Err() != nil {
+				if delay.Sleep(ctx, s.after); !there || ctx.Err() != nil {
 					return claim{err: errors.New("no answer")}
 				}
 				return s.claim

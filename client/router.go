@@ -8,6 +8,7 @@ import (
 
 	"tenure/internal/core/backpressure"
 	"tenure/internal/network/routes"
+	"tenure/internal/process/delay"
 )
 
 // A Router is a table of who holds each shard, which keeps itself current. It trails the cluster
@@ -48,7 +49,7 @@ func (r *Router) run(ctx context.Context, c *Conn, prefix string) {
 	err := c.Follow(ctx, prefix, r.apply)
 	for errors.Is(err, ErrSupplanted) && ctx.Err() == nil { // It goes on looking, since the cluster may only have moved.
 		r.forget(err)
-		pause(ctx, backpressure.MaxRetry)
+		delay.Sleep(ctx, backpressure.MaxRetry)
 		err = c.Follow(ctx, prefix, r.apply)
 	}
 	r.mu.Lock()

@@ -14,6 +14,7 @@ import (
 	"tenure/internal/core/timing"
 	"tenure/internal/network/frame"
 	"tenure/internal/network/lookup"
+	"tenure/internal/process/delay"
 )
 
 const (
@@ -170,10 +171,8 @@ func (c *Cluster) relayThrough(ctx context.Context, address string, call *pb.Cal
 }
 
 func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
+	if !delay.Sleep(ctx, d) {
 		return whyEnded(ctx)
 	}
+	return nil
 }

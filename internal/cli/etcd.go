@@ -104,12 +104,11 @@ func (c *etcdImport) permit(plan *etcdimport.Plan) error {
 
 // someOf lists the first few keys, each on a line of its own.
 func someOf(keys []*mvccpb.KeyValue) (text string) {
-	const few = 10
-	for _, kv := range keys[:min(few, len(keys))] {
+	for _, kv := range keys[:min(maxNamed, len(keys))] {
 		text += fmt.Sprintf("\n  %q", kv.Key)
 	}
-	if len(keys) > few {
-		text += fmt.Sprintf("\n  and %d more", len(keys)-few)
+	if len(keys) > maxNamed {
+		text += fmt.Sprintf("\n  and %d more", len(keys)-maxNamed)
 	}
 	return text
 }

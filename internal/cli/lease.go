@@ -18,10 +18,7 @@ import (
 	"tenure/internal/network/certs"
 )
 
-// pollEvery is how often a command that waits for shards to move looks at them.
-const pollEvery = 50 * time.Millisecond
-
-// callsAtOnce is how many a command has open, where it needs one for each of many shards.
+// callsAtOnce is how many calls a command has open, where it needs one for each of many shards or nodes.
 const callsAtOnce = 32
 
 type leaseCommands struct {
@@ -75,7 +72,7 @@ func (c *leaseGet) withPositions(ctx context.Context, o *operator.Operator) (*pb
 		if err != nil || !slices.ContainsFunc(lease.Candidates, (*pb.Lease_Candidate).GetAsked) || time.Since(began) > time.Second {
 			return lease, err
 		}
-		if err := operator.Pause(ctx, pollEvery/5); err != nil {
+		if err := operator.Pause(ctx, operator.PollEvery/5); err != nil {
 			return nil, err
 		}
 	}
@@ -331,7 +328,7 @@ func (c *leaseMove) Run(ctx context.Context, p *program, o *operator.Operator) e
 		case lease.WhyAtRisk != "": // That may be what the move waits for.
 			progress.update("waiting for the move"+atRisk(lease), "")
 		}
-		if err := operator.Pause(ctx, pollEvery); err != nil {
+		if err := operator.Pause(ctx, operator.PollEvery); err != nil {
 			return fmt.Errorf("the move goes on without this command: %w", err)
 		}
 	}
@@ -402,7 +399,7 @@ func (c *leaseRevoke) Run(ctx context.Context, p *program, o *operator.Operator)
 		case lease.Cover.GetStuck():
 			return fmt.Errorf("token %d is revoked, but %s", token, lease.WhyUnled)
 		}
-		if err := operator.Pause(ctx, pollEvery); err != nil {
+		if err := operator.Pause(ctx, operator.PollEvery); err != nil {
 			return fmt.Errorf("token %d is revoked, and runs out without this command: %w", token, err)
 		}
 	}

@@ -107,7 +107,7 @@ func (c *nodeDrain) await(ctx context.Context, p *program, o *operator.Operator,
 		default:
 			progress.update("waiting for other nodes to take", " "+count(left.Vacant, "vacant shard"))
 		}
-		if err := operator.Pause(ctx, pollEvery); err != nil {
+		if err := operator.Pause(ctx, operator.PollEvery); err != nil {
 			return nil, fmt.Errorf("the drain goes on without this command: %w", err)
 		}
 		page, err := o.Nodes.List(ctx, &pb.ListNodesRequest{Prefix: c.Node, Limit: 1})

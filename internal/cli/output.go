@@ -14,6 +14,9 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
+// maxNamed is how many nodes or keys an error lists by name.
+const maxNamed = 10
+
 // print writes a command's result: the value as one line of JSON for scripts, or else the parts, each
 // on lines of its own.
 func (p *program) print(value any, parts ...any) error {

@@ -67,7 +67,7 @@ func (c *leaseRebalance) await(ctx context.Context, p *program, o *operator.Oper
 		}
 		if err == nil {
 			progress.update("rebalancing", describeProgress(status.Rebalancing))
-			err = operator.Pause(ctx, pollEvery)
+			err = operator.Pause(ctx, operator.PollEvery)
 		}
 		if err != nil {
 			return fmt.Errorf("rebalancing goes on without this command, until `tenure lease rebalance --stop`: %w", err)
@@ -132,7 +132,7 @@ func freshPlan(ctx context.Context, p *program, o *operator.Operator, stage stri
 		if time.Since(began) > time.Second/2 {
 			progress.update(stage, ": "+plan.Progress)
 		}
-		if err := operator.Pause(ctx, pollEvery); err != nil {
+		if err := operator.Pause(ctx, operator.PollEvery); err != nil {
 			return nil, err
 		}
 	}

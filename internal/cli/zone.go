@@ -15,14 +15,8 @@ import (
 	"tenure/internal/core/timing"
 )
 
-const (
-	// Each look is a command that goes through all the nodes, so a zone is looked at less often than a node.
-	zonePoll = 250 * time.Millisecond
-	// So many of a zone's nodes are asked about at once.
-	nodesAtOnce = 32
-	// An error names so many nodes.
-	nodesNamed = 10
-)
+// Each look is a command that goes through all the nodes, so a zone is looked at less often than a node.
+const zonePoll = 250 * time.Millisecond
 
 // drainZone drains all of a zone's nodes in one step, so that none is given another's shards.
 func (c *nodeDrain) drainZone(ctx context.Context, p *program, o *operator.Operator, status *pb.StatusResponse) error {
@@ -76,7 +70,7 @@ func (c *nodeDrain) drainZone(ctx context.Context, p *program, o *operator.Opera
 		case left.Leases > 0 && left.Leases == left.Stranded:
 			return fmt.Errorf("%s keeps %s that no live candidate outside it can take, on %s, such as %s\n"+
 				"Each moves as soon as another node stands for it. `tenure node drain NODE` names a node's",
-				zone, count(left.Stranded, "stranded shard"), count(len(keepers), "node"), strings.Join(keepers[:min(len(keepers), nodesNamed)], " "))
+				zone, count(left.Stranded, "stranded shard"), count(len(keepers), "node"), strings.Join(keepers[:min(len(keepers), maxNamed)], " "))
 		}
 	}
 }
@@ -97,7 +91,7 @@ func (c *nodeDrain) account(ctx context.Context, o *operator.Operator, began uin
 	sum.Leases, sum.Stranded, sum.Vacant = 0, 0, vacant
 	var mu sync.Mutex
 	asking, ctx := errgroup.WithContext(ctx)
-	asking.SetLimit(nodesAtOnce)
+	asking.SetLimit(callsAtOnce)
 	for _, node := range nodes {
 		asking.Go(func() error {
 			left, err := o.Nodes.Drain(ctx, &pb.DrainRequest{Node: node.Name, IfNoneSince: &began})

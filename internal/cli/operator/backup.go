@@ -109,7 +109,7 @@ func (o *Operator) beginBackup(ctx context.Context) (pb.ClusterService_BackupCli
 	for server := grpc.ClientConnInterface(o.Conn); ; {
 		stream, first, err := firstChunk(ctx, server)
 		refusal := pb.RefusalOf(err)
-		if !refusal.GetReason().Transient() || Pause(ctx, pollEvery) != nil {
+		if !refusal.GetReason().Transient() || Pause(ctx, PollEvery) != nil {
 			return stream, first, err
 		}
 		if refusal.Leader == "" {

@@ -16,7 +16,7 @@ func (o *Operator) AwaitEpoch(ctx context.Context, before *pb.StatusResponse) er
 		if err != nil || status.Config > max(before.Config, before.Revision) && status.Term > status.Config {
 			return err
 		}
-		if err := Pause(ctx, pollEvery); err != nil {
+		if err := Pause(ctx, PollEvery); err != nil {
 			return err
 		}
 	}

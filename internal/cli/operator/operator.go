@@ -23,6 +23,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/network/lookup"
+	"tenure/internal/process/delay"
 )
 
 // ErrGaveUp is part of the error of a call that outlasted the operator's patience.
@@ -208,7 +209,7 @@ func callAt[Request, Response any](ctx context.Context, o *Operator, address str
 			return nil, err
 		}
 		response, err := method(pb.NewClusterServiceClient(server), ctx, request, grpc.WaitForReady(true))
-		if status.Code(err) == codes.Canceled && Pause(ctx, pollEvery) == nil { // The Conn has dropped the connection, for another call's failure.
+		if status.Code(err) == codes.Canceled && Pause(ctx, PollEvery) == nil { // The Conn has dropped the connection, for another call's failure.
 			continue
 		}
 		refusal := pb.RefusalOf(err)
@@ -233,10 +234,8 @@ func Addresses(servers []*pb.Server) []string {
 
 // Pause waits between two looks at something that is expected to change, unless ctx ends first.
 func Pause(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
+	if !delay.Sleep(ctx, d) {
 		return context.Cause(ctx)
 	}
+	return nil
 }

@@ -16,8 +16,8 @@ import (
 	"tenure/internal/network/lookup"
 )
 
-// pollEvery is how late Await can be in noticing that a change is over.
-const pollEvery = 50 * time.Millisecond
+// PollEvery is how often a command looks at something that it is waiting for, such as a reshape or the move of a shard.
+const PollEvery = 50 * time.Millisecond
 
 // Await returns the change once it is over, with an error if it was cancelled. It outlasts leaders,
 // outages and the servers that it first knew: only ctx makes it give up.
@@ -34,7 +34,7 @@ func (o *Operator) Await(ctx context.Context, change *pb.Change, progress func(*
 		if r := pb.RefusalOf(err); r != nil && !r.Reason.Transient() {
 			return nil, err
 		}
-		if change.InFlight() && Pause(ctx, pollEvery) != nil {
+		if change.InFlight() && Pause(ctx, PollEvery) != nil {
 			return nil, fmt.Errorf("change %d goes on without this command; repeat it to wait again: %w", change.Id, context.Cause(ctx))
 		}
 	}

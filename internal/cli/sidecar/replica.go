@@ -12,6 +12,7 @@ import (
 
 	"tenure/client"
 	"tenure/internal/database"
+	"tenure/internal/process/delay"
 )
 
 const (
@@ -244,10 +245,7 @@ func (db replica) attempt(name string, patience time.Duration, do func(context.C
 }
 
 func pause(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
+	delay.Sleep(ctx, d)
 	return ctx.Err()
 }
 

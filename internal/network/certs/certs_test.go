@@ -228,7 +228,7 @@ func TestRotationNeedsNoRestartAndSurvivesHalfWrittenFiles(t *testing.T) {
 		if err := os.WriteFile(filepath.Join(dir, step.file), step.data, secret); err != nil {
 			t.Fatal(err)
 		}
-		store.readAt = store.readAt.Add(-rereadAfter)
+		store.readAt = store.readAt.Add(-RereadAfter)
 		for name, client := range clients {
 			_, called, err := handshake(client, config)
 			if accepted := err == nil; accepted != slices.Contains(step.accepted, name) || accepted && called.Name != step.as {

@@ -26,8 +26,8 @@ const (
 	KeyFile       = "tls.key"
 )
 
-// rereadAfter is how long files are believed for. A storm of handshakes reads them once a second.
-const rereadAfter = time.Second
+// RereadAfter is how long files are believed for. A storm of handshakes reads them once a second.
+const RereadAfter = time.Second
 
 // A Store makes TLS configurations from a directory, and follows its files as they are replaced. A
 // replacement that is half written, that peers would refuse, or that is somebody else's is passed over.
@@ -167,7 +167,7 @@ func baseConfig() *tls.Config {
 func (s *Store) credentials() *credentials {
 	if s.rereading.TryLock() {
 		defer s.rereading.Unlock()
-		if time.Since(s.readAt) >= rereadAfter {
+		if time.Since(s.readAt) >= RereadAfter {
 			s.reread(cmp.Or(s.Log, slog.New(slog.DiscardHandler)))
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"tenure/internal/core/state"
 	"tenure/internal/network/certs"
 	"tenure/internal/server/budget"
+	"tenure/internal/server/watch"
 	"tenure/internal/storage/backup"
 	"tenure/internal/storage/store"
 )
@@ -19,8 +20,6 @@ import (
 const (
 	backupChunkBytes = 512 << 10
 	backupHeldBytes  = 2*backupChunkBytes + store.BulkBytes // A chunk, the records that are being gathered for the next, and those read ahead.
-	// A backup comes from one view of the store, which a caller that has stopped reading may hold for this long.
-	maxBackupStall = time.Minute
 )
 
 func (s clusterService) Backup(_ *pb.BackupRequest, stream grpc.ServerStreamingServer[pb.BackupChunk]) error {
@@ -50,14 +49,14 @@ func (s clusterService) Backup(_ *pb.BackupRequest, stream grpc.ServerStreamingS
 	abandon := func() { file.Close() }
 	defer abandon()
 	defer context.AfterFunc(lifetime, abandon)()
-	stall := time.AfterFunc(maxBackupStall, abandon)
+	stall := time.AfterFunc(watch.MaxViewStall, abandon)
 	defer stall.Stop()
 	go func() {
 		defer view.Close() // Even while Send is stuck.
 		_, err := backup.Write(w, view.Bulk(), time.Now())
 		w.CloseWithError(err)
 	}()
-	for chunk := make([]byte, backupChunkBytes); ; stall.Reset(maxBackupStall) {
+	for chunk := make([]byte, backupChunkBytes); ; stall.Reset(watch.MaxViewStall) {
 		n, err := file.Read(chunk)
 		if err == io.EOF {
 			return nil

@@ -24,6 +24,7 @@ import (
 	"tenure/internal/core/replica"
 	"tenure/internal/core/timing"
 	"tenure/internal/network/lookup"
+	"tenure/internal/server/callers"
 	"tenure/internal/server/etcd"
 )
 
@@ -53,7 +54,7 @@ func (s *server) startEtcd() (stop func(), err error) {
 	h := &http.Server{
 		Handler:  metered(http.NewCrossOriginProtection().Handler(s.againstRebinding(listener.Addr(), gateway.JSON(forGateway)))),
 		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug), MaxHeaderBytes: maxHeaderBytes, ConnContext: etcd.ConnContext,
-		ReadHeaderTimeout: handshakeTimeout, ReadTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
+		ReadHeaderTimeout: callers.HandshakeTimeout, ReadTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
 	}
 	go g.Serve(port.GRPC)
 	go h.Serve(curtListener{port.HTTP})
@@ -105,7 +106,7 @@ func (h etcdHost) Dial(address string) (*grpc.ClientConn, error) {
 	}
 	soon := backoff.DefaultConfig
 	soon.BaseDelay, soon.MaxDelay = 100*time.Millisecond, time.Second
-	options := []grpc.DialOption{grpc.WithTransportCredentials(handshake), grpc.WithNoProxy(), grpc.WithConnectParams(grpc.ConnectParams{Backoff: soon, MinConnectTimeout: handshakeTimeout})}
+	options := []grpc.DialOption{grpc.WithTransportCredentials(handshake), grpc.WithNoProxy(), grpc.WithConnectParams(grpc.ConnectParams{Backoff: soon, MinConnectTimeout: callers.HandshakeTimeout})}
 	dial := lookup.System.Dial
 	if h.Network != nil {
 		dial = h.Network.Dial

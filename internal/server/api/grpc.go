@@ -23,8 +23,7 @@ import (
 )
 
 const (
-	handshakeTimeout = 5 * time.Second
-	maxHeaderBytes   = 16 << 10
+	maxHeaderBytes = 16 << 10
 	// Fixed windows and small buffers: sessions are many, and their messages small.
 	windowBytes = callers.StreamWindow
 	bufferBytes = 4 << 10
@@ -70,7 +69,7 @@ func (s *server) startGRPC(listener net.Listener, poller *sessions.Poller) (stop
 func (s *server) newGRPC(handshake credentials.TransportCredentials, more ...grpc.ServerOption) meteredServer {
 	options := []grpc.ServerOption{
 		grpc.Creds(handshake), grpc.InTapHandle(s.admitStream), grpc.ForceServerCodecV2(grpcCodec{}), grpc.MaxHeaderListSize(maxHeaderBytes),
-		grpc.MaxRecvMsgSize(pb.MaxMessageBytes), grpc.MaxConcurrentStreams(1024), grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.MaxRecvMsgSize(pb.MaxMessageBytes), grpc.MaxConcurrentStreams(1024), grpc.ConnectionTimeout(callers.HandshakeTimeout),
 		grpc.StaticStreamWindowSize(windowBytes), grpc.StaticConnWindowSize(windowBytes),
 		grpc.NumStreamWorkers(keptGoroutines), grpc.ReadBufferSize(bufferBytes), grpc.WriteBufferSize(writeBufferBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: time.Minute, Time: 30 * time.Second, Timeout: 20 * time.Second}),

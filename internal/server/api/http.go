@@ -50,7 +50,7 @@ func (s *server) startHTTP(listener net.Listener) (stop func()) {
 		// A browser that has a certificate for the status page would show it for any other site's form too.
 		Handler:  s.onlyProbesForStrangers(metered(http.NewCrossOriginProtection().Handler(s.againstRebinding(listener.Addr(), mux)))),
 		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug), MaxHeaderBytes: maxHeaderBytes,
-		ReadHeaderTimeout: handshakeTimeout, ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, IdleTimeout: 30 * time.Second,
+		ReadHeaderTimeout: callers.HandshakeTimeout, ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, IdleTimeout: 30 * time.Second,
 	}
 	listener = curtListener{s.callers.Listen(listener)}
 	if s.Certs != nil {

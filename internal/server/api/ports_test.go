@@ -177,7 +177,7 @@ func TestARequestThatStallsInTheMiddleOfALineIsNotRefusedAsInvalid(t *testing.T)
 		stalled[head] = conn
 	}
 	for head, conn := range stalled {
-		disktest.Must(t, conn.SetReadDeadline(time.Now().Add(handshakeTimeout+patience)))
+		disktest.Must(t, conn.SetReadDeadline(time.Now().Add(callers.HandshakeTimeout+patience)))
 		if answer, err := io.ReadAll(conn); len(answer) > 0 || err != nil {
 			t.Errorf("%q is answered with %q (%v)", head, answer, err)
 		}

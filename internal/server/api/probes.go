@@ -8,6 +8,7 @@ import (
 	"net/http"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/server/callers"
 )
 
 func alive(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") }
@@ -60,7 +61,7 @@ func (s *server) StandIn(listener net.Listener) (stop func()) {
 	})
 	h := &http.Server{
 		Handler: mux, ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
-		MaxHeaderBytes: maxHeaderBytes, ReadTimeout: handshakeTimeout, WriteTimeout: handshakeTimeout,
+		MaxHeaderBytes: maxHeaderBytes, ReadTimeout: callers.HandshakeTimeout, WriteTimeout: callers.HandshakeTimeout,
 	}
 	h.SetKeepAlivesEnabled(false)
 	go h.Serve(listener)

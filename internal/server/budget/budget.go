@@ -31,8 +31,8 @@ const (
 	// burst is how much unused time is kept. Go has no priorities, so the loop may wait behind this much work that starts at once.
 	burst = 3 * time.Millisecond
 
-	// See Portion.
-	maxPortion = 512 << 10
+	// MaxPortion is the most bytes that a connection should pay for in one turn. See Portion.
+	MaxPortion = 512 << 10
 	round      = 400 * time.Millisecond
 )
 
@@ -153,9 +153,9 @@ func (b *Budget) prices(class Class, cost Cost) (onCores, onLink time.Duration) 
 func (b *Budget) Portion() int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	onCores, onLink := b.prices(News, Cost{Bytes: maxPortion})
+	onCores, onLink := b.prices(News, Cost{Bytes: MaxPortion})
 	whole := max(onCores, onLink) * time.Duration(b.lines[News].connections+1)
-	return int(maxPortion * min(whole, round) / whole)
+	return int(MaxPortion * min(whole, round) / whole)
 }
 
 // Used is how much of the budget a class has had. The budget is one second in each second.

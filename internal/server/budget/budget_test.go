@@ -98,7 +98,7 @@ func TestPortionsShrinkSoThatACrowdIsHeardFromInTime(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const waiting, rate = 1000, 50e6
 		b := New(Limits{Cores: 3, BytesPerSecond: rate, Behind: func() bool { return false }})
-		if b.Portion() != maxPortion {
+		if b.Portion() != MaxPortion {
 			t.Errorf("one that is alone may send %d bytes", b.Portion())
 		}
 		for who := range waiting {

@@ -13,6 +13,13 @@ import (
 	"tenure/internal/network/certs"
 )
 
+const (
+	// HandshakeTimeout covers TCP, TLS and a first message: three round trips of more than a second each.
+	HandshakeTimeout = 5 * time.Second
+	// SendTimeout is how long a caller may take nothing of what it is sent before its connection is closed.
+	SendTimeout = 30 * time.Second
+)
+
 // A Conn is a connection that is charged to its caller. Read and Write pay for themselves, and wait to do so.
 type Conn struct {
 	net.Conn

@@ -19,8 +19,8 @@ import (
 const (
 	// connectionCost is that of accepting one, and of starting and ending its goroutines.
 	connectionCost = 100 * time.Microsecond
-	// The most that is paid for in one turn of the budget.
-	turnTime, turnBytes = 5 * time.Millisecond, 512 << 10
+	// turnTime is the most time that is paid for in one turn of the budget.
+	turnTime = 5 * time.Millisecond
 )
 
 // The ledger's charges are for a node's session. By way of gRPC and a goroutine, and with its share of the collector and of
@@ -85,7 +85,7 @@ func (g *connection) pay() (err error) {
 	owed, sent := time.Duration(g.owed.Swap(0)), int(g.sent.Swap(0))
 	owed = max(0, owed-time.Duration(sent)*backpressure.ByteCost) // The budget adds those itself.
 	owed += owed * (markup - 1) * time.Duration(g.gateway.nodes.Load()) / wholeFleet
-	turns := 1 + max(int(owed/turnTime), sent/turnBytes)
+	turns := 1 + max(int(owed/turnTime), sent/budget.MaxPortion)
 	each := budget.Cost{Time: owed / time.Duration(turns), Bytes: sent / turns}
 	var who any = g.account
 	if turns > 1 { // A caller's large debts line up as one, so that its quiet connections do not wait for a round of them.

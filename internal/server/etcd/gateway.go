@@ -32,6 +32,7 @@ import (
 	"tenure/internal/core/bans"
 	"tenure/internal/core/keyspace"
 	"tenure/internal/core/timing"
+	"tenure/internal/process/delay"
 	"tenure/internal/server/budget"
 	"tenure/internal/server/callers"
 )
@@ -178,12 +179,10 @@ func (d *Gateway) send(ctx context.Context, s *stay, req *pb.KeyspaceRequest, de
 }
 
 func pause(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
+	if !delay.Sleep(ctx, d) {
 		return status.FromContextError(ctx.Err()).Err()
 	}
+	return nil
 }
 
 func (d *Gateway) header(revision int64) *etcd.ResponseHeader {

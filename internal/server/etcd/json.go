@@ -24,10 +24,8 @@ import (
 	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/server/callers"
 )
-
-// A caller has this long to take each message.
-const writeTimeout = 30 * time.Second
 
 // A JSONReader reads a request's body and decodes messages of it, at its caller's expense.
 type JSONReader interface {
@@ -198,7 +196,7 @@ func (x *exchange) write(code int, value any) error {
 		x.w.Header().Set("Content-Type", "application/json")
 		x.w.WriteHeader(code)
 	}
-	if err := http.NewResponseController(x.w).SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+	if err := http.NewResponseController(x.w).SetWriteDeadline(time.Now().Add(callers.SendTimeout)); err != nil {
 		return err
 	}
 	return json.NewEncoder(x.w).Encode(value)

@@ -1,22 +1,20 @@
 package host
 
 import (
-	"time"
-
 	"google.golang.org/protobuf/proto"
 
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/wire"
+	"tenure/internal/network/certs"
+	"tenure/internal/process/delay"
 )
 
-// checkupEvery is as often as certificates are read again.
-const checkupEvery = time.Second
-
+// checkUp tells the replica whether a new caller could reach this server. It looks as often as the certificates are read again.
 func (h *host) checkUp() {
 	defer h.setHasPeers(false)
 	var last *wire.Checkup
-	for again := true; again; again = h.rest(checkupEvery) {
+	for again := true; again; again = delay.Sleep(h.ctx, certs.RereadAfter) {
 		view := h.Status.Load().View
 		h.setHasPeers(view.Configuration.Server(view.Server) != nil && !h.front.AuthorityHasChanged(h.ctx, view))
 		found := h.front.Examine(h.ctx, view)

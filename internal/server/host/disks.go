@@ -13,6 +13,7 @@ import (
 	"tenure/internal/core/replica/latency"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
+	"tenure/internal/process/delay"
 	"tenure/internal/process/mailbox"
 	"tenure/internal/server/budget"
 	"tenure/internal/server/callers"
@@ -20,8 +21,10 @@ import (
 	"tenure/internal/storage/store"
 )
 
+// choreEvery is the period of work that is in no hurry: trimming the log, probing an idle disk, and watching over the fetch of a new state.
+const choreEvery = time.Second
+
 const (
-	tidyEvery     = time.Second
 	fetchBytes    = 2 << 20               // Read from the log at a time, for a follower that is behind.
 	reportBytes   = 256 << 10             // Of answers read from the store, in one event.
 	reportEvery   = 50 * time.Millisecond // Or a long run of cold reads, or of writes, would look like a stalled disk.
@@ -78,7 +81,7 @@ func (h *host) startWorkers() {
 	h.workers.Go(h.scrub)
 	h.workers.Go(h.seekOriginal)
 	h.workers.Go(h.checkUp)
-	h.workers.Go(func() { h.every(checkupEvery, "write the log", h.probeLog) })
+	h.workers.Go(func() { h.every(choreEvery, "write the log", h.probeLog) })
 }
 
 func (h *host) saveIdentity(all []*wire.Identity) error {
@@ -293,7 +296,7 @@ func (h *host) fetch(from uint64) {
 func (h *host) tidy() {
 	tidiedAt, left := time.Now(), h.log.Size()
 	h.while(func() bool { return h.await(h.tidyDue) }, "tidy the directory", func() error {
-		if time.Since(tidiedAt) < tidyEvery && h.log.Size()-left < h.disk.Shares().KeptLog/4 {
+		if time.Since(tidiedAt) < choreEvery && h.log.Size()-left < h.disk.Shares().KeptLog/4 {
 			return nil
 		}
 		err := h.trim()
@@ -306,7 +309,7 @@ func (h *host) tidy() {
 }
 
 func (h *host) surveyAsides() {
-	for h.rest(tidyEvery) {
+	for delay.Sleep(h.ctx, choreEvery) {
 		h.dir.SurveyAgain()
 	}
 }

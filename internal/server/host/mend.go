@@ -11,6 +11,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
+	"tenure/internal/process/delay"
 	"tenure/internal/server/transport"
 	"tenure/internal/storage/snapshot"
 )
@@ -110,7 +111,7 @@ func (s *Server) mend(ctx context.Context) error {
 		defer cancel(nil)
 		go func() {
 			// The furthest that it has got, since sources that are damaged too would have it begin again for ever.
-			for furthest, since := uint64(0), time.Now(); wait(ctx, refetchEvery); {
+			for furthest, since := uint64(0), time.Now(); delay.Sleep(ctx, choreEvery); {
 				if progress := fetcher.Progress(); progress.GetBytes() > furthest {
 					furthest, since = progress.Bytes, time.Now()
 				} else if time.Since(since) > mendPatience {

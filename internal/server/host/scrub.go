@@ -7,20 +7,17 @@ import (
 	"fmt"
 	"net"
 	"slices"
-	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/hosting"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/timing"
+	"tenure/internal/process/delay"
 	"tenure/internal/server/transport"
 	"tenure/internal/storage/snapshot"
 	"tenure/internal/storage/store"
 )
-
-// refetchEvery is how often a server whose state has rotted looks at how it stands in the cluster.
-const refetchEvery = time.Second
 
 // scrub looks for rot in the state, and when it finds some ends the replica in favour of another server's.
 //
@@ -53,7 +50,7 @@ func (h *host) refetch(dir string) (staged string, err error) {
 	ctx, cancel := context.WithCancel(h.ctx)
 	defer cancel()
 	h.workers.Go(func() {
-		for wait(ctx, refetchEvery) && h.Status.Load().Description.Configuration.GetNumber() == began.Configuration.GetNumber() {
+		for delay.Sleep(ctx, choreEvery) && h.Status.Load().Description.Configuration.GetNumber() == began.Configuration.GetNumber() {
 		}
 		cancel()
 	})
@@ -71,7 +68,7 @@ func (h *host) refetch(dir string) (staged string, err error) {
 	}
 	// An entry that this server has applied is committed, so the log cannot lose it before the install.
 	for h.Status.Load().Description.AppliedIndex < head.Applied.GetIndex() {
-		if !wait(ctx, refetchEvery) {
+		if !delay.Sleep(ctx, choreEvery) {
 			return "", ctx.Err()
 		}
 	}
@@ -88,7 +85,7 @@ func (h *host) giveWayTo(staged string) bool {
 	}
 	since, ended := h.Now(), &ending{snapshot: staged}
 	h.post(func(r *replica.Replica, _ mono.Instant) { r.Stop() })
-	for wait(h.ctx, timing.Tick) {
+	for delay.Sleep(h.ctx, timing.Tick) {
 		h.post(func(r *replica.Replica, now mono.Instant) {
 			if hosting.MayStop(now.Sub(since), r.Idle()) {
 				h.finish(ended)
@@ -115,14 +112,4 @@ func raftAddresses(servers []*pb.Server) (addresses []string) {
 		addresses = append(addresses, s.RaftAddress)
 	}
 	return addresses
-}
-
-// wait reports whether the time passed before ctx ended.
-func wait(ctx context.Context, length time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(length):
-		return true
-	}
 }

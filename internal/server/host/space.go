@@ -8,6 +8,7 @@ import (
 	"tenure/internal/core/hosting"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
+	"tenure/internal/process/delay"
 	"tenure/internal/process/mailbox"
 )
 
@@ -22,7 +23,7 @@ const (
 
 // every calls f until the replica ends or f fails, with a rest before each call.
 func (h *host) every(rest time.Duration, doing string, f func() error) {
-	h.while(func() bool { return h.rest(rest) }, doing, f)
+	h.while(func() bool { return delay.Sleep(h.ctx, rest) }, doing, f)
 }
 
 func (h *host) while(due func() bool, doing string, f func() error) {
@@ -31,16 +32,6 @@ func (h *host) while(due func() bool, doing string, f func() error) {
 			h.fail(doing, err)
 			return
 		}
-	}
-}
-
-// rest reports false if the replica has ended.
-func (h *host) rest(d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-h.ctx.Done():
-		return false
 	}
 }
 
@@ -124,7 +115,7 @@ func (h *host) reclaim() {
 		}
 		began := time.Now()
 		err := h.store.Compact(h.ctx)
-		h.rest(reclaimRest * time.Since(began))
+		delay.Sleep(h.ctx, reclaimRest*time.Since(began))
 		return err
 	})
 }

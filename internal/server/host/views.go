@@ -10,6 +10,7 @@ import (
 	"tenure/internal/core/state"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
+	"tenure/internal/process/delay"
 	"tenure/internal/server/watch"
 	"tenure/internal/storage/store"
 )
@@ -48,7 +49,7 @@ func (h *host) currentView(ctx context.Context, confirm func(context.Context) (u
 	if refusal != nil {
 		return nil, refusal
 	}
-	for began := time.Now(); time.Since(began) < h.Status.Load().CallTimeout && ctx.Err() == nil; h.rest(timing.Tick) {
+	for began := time.Now(); time.Since(began) < h.Status.Load().CallTimeout && ctx.Err() == nil; delay.Sleep(h.ctx, timing.Tick) {
 		head, err := h.store.Head()
 		if err != nil { // As when the replica has ended, and the confirmation may be its successor's.
 			break

@@ -20,9 +20,6 @@ import (
 	"tenure/internal/server/callers"
 )
 
-// A connection whose caller has acknowledged or read nothing of ours for this long is closed by the kernel.
-const sendTimeout = 30 * time.Second
-
 // A connection lies on both sides of its stream, so that TLS works unchanged and yet never waits:
 //
 //	kernel ─▶ receive ─▶ Read ──▶ ┌────────┐ ─▶ takeFrames ─▶ session
@@ -61,7 +58,7 @@ func detach(conn net.Conn) (int, error) {
 		return 0, errors.Join(err, failed)
 	}
 	conn.Close()
-	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(sendTimeout.Milliseconds()))
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(callers.SendTimeout.Milliseconds()))
 	return fd, nil
 }
 

@@ -12,8 +12,8 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
-	"time"
 
+	"tenure/internal/core/timing"
 	"tenure/internal/network/lookup"
 )
 
@@ -23,9 +23,6 @@ var files embed.FS
 // reads are all that the page asks of the leader. They are passed on under the follower's own
 // certificate, so nothing may be added here that a reader of all shards may not do.
 var reads = []string{"/v1/cluster/status", "/v1/lease/list", "/v1/lease/failovers", "/v1/node/list", "/metrics"}
-
-// leaderPatience is the longest that any call may take.
-const leaderPatience = 2 * time.Second
 
 // Options say how to reach the leader.
 type Options struct {
@@ -86,6 +83,6 @@ func (o Options) relay() func(address string, w http.ResponseWriter, r *http.Req
 			ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
 				http.Error(w, err.Error(), http.StatusBadGateway)
 			},
-		}, leaderPatience, "the server that was asked does not answer").ServeHTTP(w, r)
+		}, timing.Promise, "the server that was asked does not answer").ServeHTTP(w, r)
 	}
 }

@@ -47,7 +47,7 @@ func (l *Links) serve(socket *callers.Conn) {
 	defer hangUp()
 	context.AfterFunc(ctx, func() { socket.Close() })
 
-	socket.SetDeadline(time.Now().Add(l.allow(greetingTimeout)))
+	socket.SetDeadline(time.Now().Add(l.allow(callers.HandshakeTimeout)))
 	in := &inlet{Conn: socket, from: socket}
 	conn, g, err := l.welcome(in)
 	socket.SetDeadline(time.Time{})

@@ -7,16 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/wire"
 	"tenure/internal/network/lookup"
 	"tenure/internal/network/nonblock"
+	"tenure/internal/server/callers"
 )
-
-// greetingTimeout covers TCP, TLS and the greeting: three round trips of more than a second each.
-const greetingTimeout = 5 * time.Second
 
 // A connection has been greeted and welcomed.
 type connection struct {
@@ -92,7 +89,7 @@ func Dialer(opts Options, address string) SnapshotDialer {
 
 // dial completes the greeting with who this server is, and returns once it has been welcomed.
 func (l *Links) dial(ctx context.Context, address string, g *wire.Greeting) (*connection, error) {
-	ctx, cancel := context.WithTimeout(ctx, l.allow(greetingTimeout))
+	ctx, cancel := context.WithTimeout(ctx, l.allow(callers.HandshakeTimeout))
 	defer cancel()
 	socket, err := l.opts.Dial(ctx, address)
 	if err != nil {

@@ -487,7 +487,7 @@ func TestSilentConnectionsCannotKeepAServerOut(t *testing.T) {
 		}
 		defer silent[i].Close()
 	}
-	silent[0].SetDeadline(time.Now().Add(greetingTimeout / 2))
+	silent[0].SetDeadline(time.Now().Add(callers.HandshakeTimeout / 2))
 	if _, err := silent[0].Read(make([]byte, 1)); err != io.EOF {
 		t.Fatalf("the oldest was not pushed out: %v", err)
 	}

@@ -7,6 +7,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/timing"
+	"tenure/internal/process/delay"
 	"tenure/internal/process/mailbox"
 )
 
@@ -34,7 +35,7 @@ type confirmation struct {
 // keepInTouch renews the confirmation while there are watchers, and ends their watches when it cannot. They would otherwise
 // wait for news at a server that has none to give.
 func (h *Hub) keepInTouch(ctx context.Context) {
-	for sleep(ctx, confirmAtMost) {
+	for delay.Sleep(ctx, confirmAtMost) {
 		var due <-chan time.Time
 		if h.Watchers() > 0 {
 			due = time.After(confirmEvery)
@@ -78,7 +79,7 @@ func (h *Hub) catchUp(ctx context.Context, index uint64) (uint64, *pb.Refusal) {
 		if applied.Applied.GetIndex() >= index && h.feed.skipQuiet() >= applied.Revision {
 			return applied.Revision, nil
 		}
-		if time.Since(began) >= maxLag || !sleep(ctx, timing.Tick) {
+		if time.Since(began) >= maxLag || !delay.Sleep(ctx, timing.Tick) {
 			return 0, pb.Refuse(pb.Reason_NO_QUORUM, "this server lags: it is at entry %d, and the leader at %d", applied.Applied.GetIndex(), index).After(h.RetryHint())
 		}
 	}

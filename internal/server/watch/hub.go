@@ -21,6 +21,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
+	"tenure/internal/process/delay"
 	"tenure/internal/process/mailbox"
 	"tenure/internal/server/budget"
 )
@@ -111,7 +112,7 @@ func (h *Hub) sendBatch(ctx context.Context) {
 	began, used := time.Now(), h.Budget.Used(budget.News)
 	var packets time.Duration
 	h.feed.seal(func(b *batch) { packets += gatherPerWatcher * time.Duration(h.announce(b)) })
-	for wait := minGather - time.Since(began); sleep(ctx, wait); {
+	for wait := minGather - time.Since(began); delay.Sleep(ctx, wait); {
 		wait = min(max(2*(h.Budget.Used(budget.News)-used), packets), maxGather) - time.Since(began)
 		if wait <= 0 {
 			return
@@ -175,14 +176,4 @@ func (h *Hub) Watchers() int {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.count
-}
-
-// sleep reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"tenure/internal/core/state"
 	"tenure/internal/core/timing"
+	"tenure/internal/process/delay"
 )
 
 const (
@@ -60,7 +61,7 @@ func (h *Hub) view(ctx context.Context, least uint64) (*view, error) {
 		if !tooSoon && stored.Revision >= least {
 			return h.views.open(h.OpenView())
 		}
-		if !sleep(ctx, timing.Tick) {
+		if !delay.Sleep(ctx, timing.Tick) {
 			return nil, context.Cause(ctx)
 		}
 	}

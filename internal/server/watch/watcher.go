@@ -9,6 +9,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
+	"tenure/internal/process/delay"
 	"tenure/internal/process/mailbox"
 	"tenure/internal/server/budget"
 )
@@ -16,8 +17,8 @@ import (
 const (
 	// How often a quiet plain watch is told that it is current. It is promised that twice a second, and each pulse waits a little for its turn.
 	plainPulse = 480 * time.Millisecond
-	// A watcher may hold a view of the store for this long while the server waits for it to read.
-	maxListTime = time.Minute
+	// MaxViewStall is how long a watcher or a backup may hold a view of the store while the server waits for it to read.
+	MaxViewStall = time.Minute
 
 	// What a small message costs a core, from waking the watcher to the end of the system call.
 	messageCost = 25 * time.Microsecond
@@ -129,7 +130,7 @@ func (w *watcher) list() error {
 	leave := sync.OnceFunc(func() { w.hub.views.leave(v) })
 	defer leave()
 	w.revision = v.revision
-	for of, allowed := (subject{prefix: w.prefix, packed: w.packed, list: v.revision}), maxListTime; ; {
+	for of, allowed := (subject{prefix: w.prefix, packed: w.packed, list: v.revision}), MaxViewStall; ; {
 		page := w.encoded(budget.Bulk, of, func() encoding { return encodeList(v, of) })
 		if page.err != nil {
 			return w.cutShort(page.err)
@@ -138,7 +139,7 @@ func (w *watcher) list() error {
 			return err
 		}
 		began, stuck := time.Now(), time.AfterFunc(allowed, func() {
-			w.end(pb.Refuse(pb.Reason_OVERLOADED, "the list of holders was not read within %v", maxListTime).After(w.hub.RetryHint()))
+			w.end(pb.Refuse(pb.Reason_OVERLOADED, "the list of holders was not read within %v", MaxViewStall).After(w.hub.RetryHint()))
 			leave()
 		})
 		err := w.deliver(page.pieces, &pb.WatchResponse{})
@@ -164,7 +165,7 @@ func (w *watcher) keepAlive() (stop func()) {
 	ctx, cancel := context.WithCancel(w.ctx)
 	var running sync.WaitGroup
 	running.Go(func() {
-		for sleep(ctx, timing.RouterPulse) && w.wait(ctx, budget.News, 0, nil) == nil {
+		for delay.Sleep(ctx, timing.RouterPulse) && w.wait(ctx, budget.News, 0, nil) == nil {
 			if err := w.send(nil, &pb.WatchResponse{}); err != nil {
 				w.end(err)
 			}

@@ -18,9 +18,6 @@ import (
 	"tenure/internal/storage/store"
 )
 
-// replayBytes is how much of a log is applied in one update.
-const replayBytes = 32 << 20
-
 // A Recovery says how far a survivor's data reached.
 //
 // Of several, the one with the highest term and then the highest index is the best, as in an election, once those
@@ -132,7 +129,7 @@ func (r *Recovery) markHistory(s *store.Store) error {
 func replay(s *store.Store, entries []*raftpb.Entry) error {
 	for len(entries) > 0 {
 		n := 0
-		for size := 0; n < len(entries) && size < replayBytes; n++ {
+		for size := 0; n < len(entries) && size < raftlog.BatchBytes; n++ {
 			size += len(entries[n].Data)
 		}
 		if err := s.Update(func(w state.Writer) error { return state.Replay(w, entries[:n]) }); err != nil {

@@ -101,14 +101,13 @@ func (d *Dir) checkCluster(staged string) error {
 // catchUp applies entries to a staged store, so that no install takes a state back. One that is fetched in place of
 // a damaged state is behind by as long as it took to come.
 func (d *Dir) catchUp(staged string, log *raftlog.Log, next, last uint64) (err error) {
-	const batchBytes = 32 << 20
 	s, err := store.Open(d.disk, staged)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.Close()) }()
 	for next <= last {
-		entries, err := log.Read(next, batchBytes)
+		entries, err := log.Read(next, raftlog.BatchBytes)
 		if err != nil {
 			return err
 		} else if len(entries) == 0 {

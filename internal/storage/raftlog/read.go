@@ -12,6 +12,9 @@ import (
 	"tenure/internal/storage/disk"
 )
 
+// BatchBytes is how much of a log to hold in memory at once, when all of it is verified, copied or replayed.
+const BatchBytes = 32 << 20
+
 // ErrTrimmed means that the entry asked for is at or before the base.
 var ErrTrimmed = errors.New("the entry has been cut from the log")
 
@@ -150,10 +153,9 @@ func (l *Log) checkNewest(v view) error { return v.checkNewest(l.written()) }
 
 // Verify reads the whole of a log that is not being written, and checks all that any other call would.
 func (l *Log) Verify() error {
-	const batchBytes = 32 << 20
 	base, last := l.ends()
 	for next := base.index + 1; next <= last.index; {
-		entries, err := l.Read(next, batchBytes)
+		entries, err := l.Read(next, BatchBytes)
 		if err != nil {
 			return err
 		}

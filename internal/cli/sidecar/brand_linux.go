@@ -22,8 +22,9 @@ import (
 // their ancestry. So it is something that every descendant inherits, whatever becomes of its group, session, user, environment
 // and descriptors.
 //
-// That is a random hard limit on file locks, which Linux does not enforce. But su and sudo reset limits where they may raise them.
-// So a brand that must be *indelible* is then a UTS namespace, which has nothing in it but a copy of the host's name.
+// A brand is normally a random hard limit on file locks, which Linux does not enforce. But su and sudo reset limits where they may raise
+// them. So a brand that must survive those, called an indelible one, is then a UTS namespace. That has nothing in it but a copy of the
+// host's name.
 type brand struct {
 	read  func(pid int) (string, error)
 	value string
@@ -106,7 +107,7 @@ func namespacePath(pid int) string { return fmt.Sprintf("/proc/%d/ns/uts", pid) 
 
 func readNamespace(pid int) (string, error) { return os.Readlink(namespacePath(pid)) }
 
-// readLimit returns the hard one, from the line "Max file locks SOFT HARD locks".
+// readLimit returns a process's hard limit on file locks, from the line "Max file locks SOFT HARD locks".
 func readLimit(pid int) (string, error) {
 	limits, err := os.ReadFile(fmt.Sprintf("/proc/%d/limits", pid))
 	if err != nil {
@@ -126,7 +127,8 @@ func (b *brand) killAll() {
 	}
 }
 
-// doomAll returns once each has been sent SIGKILL. One that is stuck on a disk may take for ever to die, but it never runs again.
+// doomAll returns once each process with the brand has been sent SIGKILL. One that is stuck on a disk may take for ever to die, but it
+// never runs again.
 func (b *brand) doomAll() {
 	for !b.sweep(false) {
 		time.Sleep(killEvery)

@@ -18,8 +18,9 @@ var (
 	childWaits = regexp.MustCompile(`^(do_wait|kernel_wait4)\b|sigsuspend`)
 )
 
-// isBystander is true of a process that the pids hook has found by accident. To leave out a database could make two leaders, and a
-// database can have any command line. So the process must also be seen to be none: by its program, or by what it is doing.
+// isBystander reports whether the pids hook has named a process by accident, such as the shell that started `tenure hold`. Leaving out a
+// real database could make two primaries, and a database can have any command line. So a process is left out only if its program, or what
+// it is doing, shows that it is no database.
 func (db replica) isBystander(pid string) bool {
 	line, program := readProc(pid, "cmdline"), programOf(pid)
 	holds := slices.Contains(strings.Fields(strings.ReplaceAll(line, "\x00", " ")), "hold")
@@ -35,7 +36,7 @@ func (db replica) isBystander(pid string) bool {
 		children, waits := awaited(pid)
 		return waits && strings.Contains(readProc(pid, "status"), "\nThreads:\t1\n") && len(children) == 1 && db.leadsToHold(children[0])
 	}
-	// The database is of our user. What another's shell does cannot be seen.
+	// The database runs as our user. We cannot see what another user's shell is doing.
 	if isAnothers(pid) {
 		return true
 	}
@@ -93,11 +94,11 @@ func isAncestor(pid string) bool {
 }
 
 func readProc(pid, file string) string {
-	text, _ := os.ReadFile("/proc/" + pid + "/" + file) // What cannot be read excuses nothing.
+	text, _ := os.ReadFile("/proc/" + pid + "/" + file) // If the file cannot be read, it gives no reason to leave the process out.
 	return string(text)
 }
 
 func procLink(pid, link string) string {
-	target, _ := os.Readlink("/proc/" + pid + "/" + link) // Nor does this.
+	target, _ := os.Readlink("/proc/" + pid + "/" + link) // Nor does a link that cannot be read.
 	return target
 }

@@ -11,7 +11,7 @@ import (
 
 var errLate = errors.New("it has not ended within --check-time")
 
-// withPatience is context.WithTimeout, except that it hardly counts the time for which this process has stood still.
+// withPatience is context.WithTimeout, except that time for which this process was frozen hardly counts.
 func withPatience(ctx context.Context, patience time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var mu sync.Mutex

@@ -20,7 +20,7 @@ type tending struct {
 
 	mu      sync.Mutex
 	standby standby
-	// era ends with the standby's.
+	// era is a context that ends when the standby's era does. See standby.
 	era    context.Context
 	endEra context.CancelFunc
 }
@@ -62,7 +62,7 @@ func (k *keeper) note(news func(*standby)) (standby, context.Context) {
 
 // tend does the standby's chores until the keeper's life ends.
 func (k *keeper) tend() {
-	k.note((*standby).forgetHolder) // The first era ends with that life.
+	k.note((*standby).forgetHolder) // This begins an era whose context ends with the keeper's life.
 	var watched instance
 	var said string
 	for k.life.Err() == nil {
@@ -122,7 +122,8 @@ func (k *keeper) logEnding(news string, e ending) {
 	}
 }
 
-// awaitDeath costs nothing meanwhile. A restart that was noticed only in a failover would make a quorum wait.
+// awaitDeath tells the standby as soon as the database's process ends. If a restart were first noticed during a failover, the shard's
+// quorum would have to wait.
 func (k *keeper) awaitDeath(i instance) {
 	if i.awaitEnd(k.life); k.life.Err() == nil {
 		k.note(func(s *standby) { s.died(client.Now()) })
@@ -166,12 +167,12 @@ func (k *keeper) askHolder(ctx context.Context) (client.Route, error) {
 	return route, nil
 }
 
-// examineFirst runs no position hook, since most databases are sound.
+// examineFirst is the examination at the keeper's start. It runs no position hook, since most databases are sound.
 func (k *keeper) examineFirst() {
 	err := cmp.Or(k.verify(k.life), k.db.findPids(k.life))
 	k.note(func(s *standby) {
 		s.examined(client.Now(), err)
-		s.unexamined = s.unexamined || k.joined.happened() && k.db.hasPids() // Otherwise the registration tells of its run.
+		s.unexamined = s.unexamined || k.joined.happened() && k.db.hasPids() // Before the node has joined, its registration will tell the cluster of this instance.
 	})
 }
 
@@ -180,7 +181,7 @@ func (k *keeper) examine(leased bool) {
 	k.note(func(s *standby) { s.unexamined = false })
 	err := k.db.findPids(k.life)
 	told := err == nil && k.noteInstance(k.life) == nil
-	if !leased && k.db.Driven && k.tryTurn() { // It may have been set up to start as a leader.
+	if !leased && k.db.Driven && k.tryTurn() { // It may have been set up to start as a primary.
 		k.tryDemoteAfter(checkEvery)
 		k.endTurn()
 	}
@@ -198,7 +199,7 @@ func (k *keeper) examine(leased bool) {
 }
 
 func (k *keeper) verify(ctx context.Context) error {
-	if !k.db.Driven { // It would queue for nothing.
+	if !k.db.Driven { // Only a driver can verify settings, so hooks need not queue for this.
 		return nil
 	}
 	return k.db.ask(ctx, k.db.CheckTime, func(ctx context.Context, d database.Database) error {
@@ -208,13 +209,14 @@ func (k *keeper) verify(ctx context.Context) error {
 	})
 }
 
-// steer has the turn, and so runs neither beside a promotion nor beside a reading for a vacancy. Both end the era before they take that.
+// steer runs do with the turn, so that it runs neither beside a promotion nor beside a reading for a vacancy. Each of those ends the era,
+// and so interrupts do, before it takes the turn.
 func (k *keeper) steer(era context.Context, do func() error) error {
 	if !k.takeTurnUnless(era.Done()) {
 		return era.Err()
 	}
 	defer k.endTurn()
-	if k.inDoubt() { // Nothing may hold up its demotions.
+	if k.inDoubt() { // The database must then be demoted again and again, and nothing may delay that.
 		return errors.New("a promotion of this database may yet take effect")
 	}
 	if err := cmp.Or(era.Err(), k.obstacle()); err != nil {
@@ -258,6 +260,6 @@ func (k *keeper) rebuild(era context.Context, holder client.Route) error {
 		if position := k.offered.Swap(nil); k.db.Driven || position != nil && !position.Bare {
 			return nil
 		}
-		return k.change(func() error { return k.node.Follows(k.life, k.db.Shard, holder.Token) }) // That ends a bare number's mark.
+		return k.change(func() error { return k.node.Follows(k.life, k.db.Shard, holder.Token) }) // A replica that has no epoch can win again only once the cluster has heard this.
 	})
 }

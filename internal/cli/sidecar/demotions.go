@@ -18,13 +18,12 @@ type process struct{ pid, session int }
 
 // demotions is what one process knows of the demote and stop hooks of one database.
 //
-// A hook that is late is killed, but one that is stuck on a disk or has become another user's lives on. So does one
-// whose parent was killed. Such a stray may strike at any time, and a database that it strikes after the next
-// promotion holds a lease and does not lead. Strays are known by their sessions, since each hook begins its own,
-// and what it starts stays there, whatever user it becomes.
+// A hook that is late is killed, but one that is stuck on a disk or has become another user's lives on. So does one whose parent was
+// killed. Such a stray may demote the database at any time. If it did so after the next promotion, the node would hold a lease and not
+// lead. Strays are known by their Unix sessions: each hook begins its own, and what it starts stays there, whatever user it becomes.
 //
-// To wait for a stray could be to wait for ever. But it cannot strike without running, and the kernel counts that.
-// So a promotion is trusted for as long as no stray has stirred since it began.
+// A stray may never end, so we cannot wait for it. But it can do nothing without running, and the kernel counts how much it has run. So a
+// promotion is trusted for as long as no stray has stirred, which means run, since the promotion began.
 type demotions struct {
 	mu      sync.Mutex
 	failing map[string]bool // By hook, whether it did not succeed when it was last run.
@@ -54,7 +53,8 @@ func (d *demotions) addStrays(sessions ...int) {
 	}
 }
 
-// look returns the sessions of the strays that live, and when any last stirred. To end is to stir.
+// look returns the sessions of the strays that still live, and when any stray last stirred. A stray that has ended counts as having
+// stirred.
 func (d *demotions) look() (sessions []int, stirred client.Instant) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -72,7 +72,7 @@ func (d *demotions) look() (sessions []int, stirred client.Instant) {
 		d.stirred = client.Now()
 	}
 	d.runs = runs
-	clear(d.strays) // Or the number of one that has ended could come to name a stranger.
+	clear(d.strays) // The session id of a stray that has ended could otherwise be reused by an unrelated process.
 	for p := range runs {
 		d.strays[p.session] = true
 	}
@@ -102,14 +102,15 @@ func (d *demotions) isCalm() bool {
 	return len(strays) == 0 && !d.isFailing()
 }
 
-// abandon kills a demote or stop hook, but for the shell that waits for it, which is left stopped. That has the
-// mark, so the next process to look after the database can find the survivors, if we have gone by then.
+// abandon kills a demote or stop hook, except for the shell that waits for it, which is left stopped. That shell has the mark. So if we
+// have gone, the next process to look after the database can find it, and through it any survivors.
 func (d *demotions) abandon(shell int) {
 	_ = syscall.Kill(-shell, syscall.SIGSTOP) // It may have ended.
 	d.addStrays(append(killAllBut(shell), shell)...)
 }
 
-// findStrays looks for what other processes have left to demote the database. It is for a keeper that has no watch of its own.
+// findStrays looks for the watchdogs and hooks that an earlier `tenure hold` has left, and that may still demote the database. The keeper
+// must have no watch of its own yet, which would be taken for one of them.
 func (db replica) findStrays() {
 	for _, watchdog := range processesMarked(db.mark(Watchdog)) { // An earlier release had one for each lease, and it may outlive an upgrade.
 		db.demotions.addStrays(watchdog.session)
@@ -128,7 +129,8 @@ func (d *demotions) addWatchdog(session int, watches func() bool) {
 	d.strays[session], d.watchdogs[session] = true, watches
 }
 
-// watchPosts are those by which a watchdog shows that it watches a database. It may do so for a reign and for the one before.
+// watchPosts returns the posts by which a watchdog shows that it watches a database. There are two, since it may watch for a reign and for
+// the one before at once.
 func watchPosts(pid int) []Role {
 	return []Role{Role(fmt.Sprintf("watch/%d/a", pid)), Role(fmt.Sprintf("watch/%d/b", pid))}
 }

@@ -9,10 +9,11 @@ import (
 	"tenure/client"
 )
 
-// callTime outlasts an election. No call of an executor's is needed for safety while an intent stands, so none is worth more.
+// callTime outlasts an election. An executor need not try for longer: as long as the intent is stored, safety depends on none of its calls.
 const callTime = 3 * time.Second
 
-// An executor makes a watchdog's calls about one lease, in the name of a keeper that is dead or frozen.
+// An executor makes the watchdog's calls about one lease, in the name of a keeper that is dead or frozen. It carries out the node's
+// client.Will.
 type executor struct {
 	db   replica
 	will client.Will
@@ -52,9 +53,10 @@ func (e executor) withdraw(ctx context.Context, revision uint64) {
 	})
 }
 
-// release is for a keeper that is dead. Its will ends the incarnation, after which the watchdogs of its other shards could neither renew
-// their leases nor withdraw their intents. So where there may be any, the will is used only if the incarnation has ended anyway,
-// or has no lease left. That frees the name, for which the next `tenure hold` would otherwise wait.
+// release gives the shard up for a keeper that is dead. Carrying out the Will would end the node's incarnation, after which the watches of
+// its other shards could neither renew their leases nor withdraw their intents. So if the node has other shards, the Will is used only once
+// the incarnation has ended anyway, or has no lease left. Using it then frees the node's name, for which the next `tenure hold` would
+// otherwise wait.
 func (e executor) release() error {
 	if e.db.HasSiblings {
 		if last, err := e.releaseAlone(); !last && !isSuperseded(err) {

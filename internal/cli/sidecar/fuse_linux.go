@@ -18,9 +18,9 @@ import (
 // A fuse has the kernel kill the database when this process ends, and kill this process if it is late. So nothing
 // has to run for the database to be stopped in time.
 //
-// The first is a pipe of which we have both ends. When one is closed, as by our death, the kernel sends the owner of
-// the other a signal of our choice. It remembers the process and not its number, so no stranger can be hit. The second
-// is a POSIX timer on the lease's clock, whose SIGKILL ends even a process that is stopped.
+// The kernel kills the database by way of a pipe of which we have both ends. When one end is closed, as by our death, the kernel sends the
+// owner of the other a signal of our choice. It remembers the process and not its id, so no unrelated process can be hit. It kills this
+// process by way of a POSIX timer on the lease's clock, whose SIGKILL ends even a process that is stopped.
 type fuse struct {
 	timer int32
 	pipes map[int][2]int // By the process that each would kill.
@@ -69,10 +69,10 @@ func (f *fuse) blow() {
 // discard spares the processes, and gives the timer back to the kernel.
 func (f *fuse) discard() {
 	f.defuse()
-	_, _, _ = unix.Syscall(unix.SYS_TIMER_DELETE, uintptr(f.timer), 0, 0) // It is ours.
+	_, _, _ = unix.Syscall(unix.SYS_TIMER_DELETE, uintptr(f.timer), 0, 0) // It cannot fail, since the timer is ours.
 }
 
-// defuse spares them all.
+// defuse spares all the processes, and stops the timer.
 func (f *fuse) defuse() {
 	for pid := range f.pipes {
 		f.untie(pid)
@@ -80,7 +80,7 @@ func (f *fuse) defuse() {
 	_ = f.setTimer(0) // It is ours, and zero is a valid time.
 }
 
-// setTimer takes zero for never.
+// setTimer says when the kernel is to kill this process. Zero means never.
 func (f *fuse) setTimer(at client.Instant) error {
 	when := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(at))}
 	if _, _, errno := unix.Syscall6(unix.SYS_TIMER_SETTIME, uintptr(f.timer), unix.TIMER_ABSTIME, uintptr(unsafe.Pointer(&when)), 0, 0, 0); errno != 0 {
@@ -98,8 +98,8 @@ func (f *fuse) tie(pid int) error {
 	return signalAtClose(ends, pid, syscall.SIGKILL)
 }
 
-// abortWithUs has the kernel do as promotion.abort does when untie is called, or this process ends, however that is. In the second case
-// it also tells the promoter of a death.
+// abortWithUs has the kernel abort a promotion, as promotion.abort does, when untie is called or when this process ends in any way. If the
+// process ends, the kernel also sends the promoter watchdogsDeath.
 func abortWithUs(promoter int) (untie func(), err error) {
 	var pipes [][2]int
 	closePipes := func() {
@@ -132,7 +132,7 @@ func killAtClose(end, pid int) (spare func()) {
 }
 
 func signalAtClose(ends [2]int, pid int, signal syscall.Signal) error {
-	for _, end := range ends { // Nobody says which a dying process closes first.
+	for _, end := range ends { // A dying process may close either end first.
 		for _, setting := range [][2]int{{unix.F_SETOWN, pid}, {unix.F_SETSIG, int(signal)}, {unix.F_SETFL, unix.O_ASYNC}} {
 			if _, err := unix.FcntlInt(uintptr(end), setting[0], setting[1]); err != nil {
 				return err
@@ -161,8 +161,8 @@ func (f *fuse) close(pid int) {
 	delete(f.pipes, pid)
 }
 
-// checkKillable applies the kernel's rules for a pipe's signal, which the kernel itself would apply in silence. For a process
-// that has ended it returns ESRCH.
+// checkKillable fails if the kernel would not deliver a pipe's signal to the process. The kernel itself would drop the signal and report
+// nothing. For a process that has ended it returns ESRCH.
 func checkKillable(pid int) error {
 	if self, err := procfs.Self(); err != nil || self.PID != os.Getpid() {
 		return errors.New("/proc is not that of tenure hold's PID namespace, so no process can be looked at: mount one that is")
@@ -198,7 +198,8 @@ func inspect(pid int) (stat procfs.ProcStat, status procfs.ProcStatus, err error
 	return stat, status, err
 }
 
-// checkOwner counts no capability, and counts root only outside user namespaces.
+// checkOwner fails unless our user may signal the process through a pipe. Capabilities do not count for that, and root counts only outside
+// user namespaces.
 func checkOwner(pid int, status procfs.ProcStatus) error {
 	const realID, savedID = 0, 2
 	us := uint64(os.Geteuid())

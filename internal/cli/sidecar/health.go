@@ -46,11 +46,12 @@ func (k *keeper) isPrimary() error {
 // the database, and takes its turn among the machine's rounds.
 func (k *keeper) keepLooking() {
 	for k.db.Driven && pause(k.life, settleTime) == nil && k.awaitRound(nil) {
-		_ = k.isReplica() // It tells the standby.
+		_ = k.isReplica() // isReplica records what it finds in the standby.
 	}
 }
 
-// isReplica asks a driver each time. Anybody may call, so it runs no hook, and leaves the reasons to the log.
+// isReplica fails unless the database is a sound standby. It asks a driver afresh each time. Anybody may reach the health port, so it runs
+// no hook, and gives the reasons only to the log.
 func (k *keeper) isReplica() error {
 	s, era := k.note(func(*standby) {})
 	sound := s.isReplica() && k.life.Err() == nil && k.obstacle() == nil

@@ -1,5 +1,12 @@
-// Package sidecar keeps leases for a database that knows nothing of Tenure, and steers it by running
-// shell commands (hooks.go) or through a driver. What it does between leases is decided in standby.go.
+// Package sidecar is `tenure hold`. It keeps leases for a database that knows nothing of Tenure, and promotes and demotes that database by
+// running shell commands, called hooks (hooks.go), or through a driver (package database).
+//
+// Three kinds of process bear on safety. In these comments "we" is whichever of them runs the code:
+//
+//   - `tenure hold` itself has a keeper for each shard (keeper.go). A reign is one promotion and the demotion that follows it (reign.go).
+//     What a keeper does between leases is decided in standby.go.
+//   - The watchdog knows each lease's deadline, and stops the database if the keeper has not demoted it in time (watchdog.go).
+//   - A promoter is the parent of one run of the promote hook, so that it can kill all that the hook starts (promotion.go).
 //
 // A lease that is not renewed in time is given up like this:
 //
@@ -25,6 +32,16 @@
 // has named (fuse_linux.go), so nothing is promoted until it has named some (pids.go). A database without that hook must check tokens itself.
 //
 // A driver needs less of this. It starts no process that could outlast it, and its Stop is to kill the database, which is final.
+//
+// The package uses a few words of its own:
+//
+//   - A promotion is in doubt, or out of sight, if it may have handed work to a process that we cannot kill, and so may yet take effect.
+//   - A demotion is the last word if it began when no promotion could take effect any more.
+//   - A stray is a leftover hook or watchdog that may still demote the database. It stirs when it runs again (demotions.go).
+//   - The fuse is what makes the kernel kill the database if the watchdog dies or is late. A process is tied if the fuse would kill it.
+//   - The turn is a keeper's lock. Whoever promotes, demotes or redirects the database has it.
+//   - A mark is an argument on a process's command line, and a post is a socket that a process listens on. By both, other processes on the
+//     machine can tell what it is doing for a database. A brand marks all the processes of one promotion (brand_linux.go).
 package sidecar
 
 import (
@@ -45,7 +62,7 @@ import (
 // The optional ones and StopIsFinal are off by default. Their flags, in internal/cli/hold.go, say what each gains, why it is off and when
 // to turn it on, and name its journal entry.
 type Hooks struct {
-	// Driven says that each shard has a driver, in place of every hook but Rebuild.
+	// Driven says that each shard has a driver. That takes the place of every hook but Rebuild.
 	Driven bool
 	// Position prints how far the replica has got, as an epoch and an offset or as one number. Optional.
 	Position string
@@ -85,7 +102,7 @@ func (h Hooks) hasPosition() bool { return h.Driven || h.Position != "" }
 func (h Hooks) hasPids() bool     { return h.Driven || h.Pids != "" }
 func (h Hooks) follows() bool     { return h.Driven || h.Follow != "" }
 
-// A Role is a job that is given a process of its own, so that it gets done whatever becomes of ours.
+// A Role is a job that runs in a process of its own, so that it gets done even if `tenure hold` dies or freezes.
 type Role string
 
 // The roles, each with the function that its process runs.
@@ -128,7 +145,8 @@ type Options struct {
 	Node client.Config
 	// Cluster is called once the database has been demoted, which a bad certificate must not prevent.
 	Cluster func() (client.Cluster, error)
-	// Shards is called at the start, and whenever Changed is ready. That is nil if they never change.
+	// Shards returns the shards to stand for. It is called at the start, and whenever Changed is ready. Changed is nil if the shards never
+	// change.
 	Shards  func() []Shard
 	Changed <-chan struct{}
 	// Open returns a shard's driver.

@@ -19,7 +19,7 @@ import (
 // hooks is the database as shell commands reach it. Each value is for one call.
 type hooks struct {
 	db replica
-	// place is the one that the hook has in the queue.
+	// place is the hook's place in the queue.
 	place place
 	// promoter is only for Promote.
 	promoter *promoter
@@ -84,10 +84,12 @@ func (h hooks) Check(ctx context.Context) error {
 
 func (h hooks) Demote(ctx context.Context) error { return h.runMarked(ctx, "demote", h.db.Demote) }
 
-// needsRebuild is the exit code by which the follow hook says so. It is EX_DATAERR, which neither the shell nor a database's client gives by accident.
+// needsRebuild is the exit code by which the follow hook says that the standby can never follow. It is EX_DATAERR, which neither the shell
+// nor a database's client gives by accident.
 const needsRebuild = 65
 
-// Follow is ended only by its lateness, since a hook that is killed may have handed on work that would strike a promotion.
+// Follow ignores its context, and is killed only if it is late. A hook that is killed may have handed on work that would undo a later
+// promotion.
 func (h hooks) Follow(_ context.Context, holder database.Holder) error {
 	ctx, cancel := withPatience(context.Background(), h.db.CheckTime)
 	defer cancel()
@@ -102,15 +104,16 @@ func holderEnv(h database.Holder) []string {
 	return []string{"TENURE_HOLDER=" + h.Node, "TENURE_HOLDER_ADDRESS=" + h.Address, fmt.Sprint("TENURE_TOKEN=", h.Token)}
 }
 
-// runMarked is for a hook that would end a reign. Whatever of it survives its killing is followed as a stray.
+// runMarked runs a hook that would stop a primary from leading. Any part of it that survives being killed is then tracked as a stray.
 func (h hooks) runMarked(ctx context.Context, name, hook string, env ...string) error {
 	cmd := h.db.shell(`/bin/sh -c "$1"; exit`, env...) // This shell keeps the mark in its command line, even if the hook execs.
 	cmd.Args = append(cmd.Args, h.db.mark(demoter), hook)
 	return h.db.run(ctx, name, cmd, h.place, h.db.demotions.abandon)
 }
 
-// output returns what a hook has printed by the time that it ends, which must fit in a pipe. It does not wait for the end of the
-// pipe, which something that the hook has left may hold. A deadline for that would also pass when it is we who have stood still.
+// output returns what a hook has printed by the time that it ends, which must fit in a pipe. It does not wait for the pipe to close, since
+// a process that the hook has left may hold it open. Nor does it set a deadline for that, which would also pass if we ourselves were
+// frozen.
 func (h hooks) output(ctx context.Context, name, hook string, env ...string) (string, error) {
 	ours, theirs, err := os.Pipe()
 	if err != nil {
@@ -151,7 +154,7 @@ func (db replica) shell(hook string, env ...string) *exec.Cmd {
 // run returns as soon as ctx ends. It does not wait for the hook to die, which one that is stuck on a disk,
 // or has become another user's, may never do.
 //
-// A watch that is ousted ends here, as if its process had been killed. The keeper then finds the hook, as a stray.
+// In the watchdog, a watch that has been dismissed ends here, as if its process had been killed. The keeper then finds the hook as a stray.
 func (db replica) run(ctx context.Context, name string, cmd *exec.Cmd, place place, kill func(pid int)) error {
 	defer place()
 	if ctx.Err() != nil {

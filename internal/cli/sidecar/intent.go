@@ -13,12 +13,12 @@ import (
 	"tenure/internal/core/mono"
 )
 
-// An intent tells the shard's later holders that a promotion may be under way. It is written before the hook begins, and
-// withdrawn once the promotion cannot take effect after a demotion. Whoever finds one waits it out before promoting.
+// An intent is a record in the shard's metadata which tells later holders that a promotion may be under way. It is written before the hook
+// begins, and withdrawn once the promotion cannot take effect after a demotion. A holder that finds one waits it out before it promotes.
 //
-// To keep the lease for that long is not enough: a node that is cut off cannot, and it can neither kill a promotion under
-// sudo nor take back one that it has asked of a daemon. The hook begins only while the lease lasts, and so before any later
-// grant. A wait that is counted from such a grant therefore needs no common clock.
+// Keeping the lease for that long would not be enough. A node that is cut off cannot keep it, and it can neither kill a promotion under
+// sudo nor take back one that it has asked of a daemon. The hook begins only while the lease lasts, and so before any later grant. The next
+// holder can therefore count its wait from its own grant, and needs no common clock.
 type intent struct {
 	Node string
 	// Database tells this node's replica from one on another machine that has had its name.
@@ -30,15 +30,16 @@ type intent struct {
 // longestCommit is how long an intent's write is waited for. Each try is a new write, so on disks that are slower nothing is promoted.
 const longestCommit = 10 * time.Second
 
-// intents is what a keeper knows of its shard's. They are named by their revisions, and used with the turn.
+// intents is what a keeper knows of its shard's intents. Each is named by the revision that wrote it. The fields are guarded by the turn.
 type intents struct {
-	// ours is one that the keeper answers for: whatever it warns of is over, or within the keeper's doubt or its present promotion.
+	// ours is the intent that the keeper has taken on. The promotion that it warns of is over, is the keeper's present one, or is covered
+	// by keeper.doubtUntil.
 	ours uint64
-	// theirs is one that is being waited out. A lease that lapses and resumes does not begin the wait again.
+	// theirs is another node's intent, which is being waited out. A lease that lapses and resumes does not begin the wait again.
 	theirs      uint64
 	theirsUntil client.Instant
-	// lostUntil is when any that a restore or a lost history has hidden will be over. The cluster's word on that holds until
-	// askAgainAt, since it grants nothing for the longest ttl after it has accepted a loss.
+	// A restore or a loss of history may have hidden an intent. lostUntil is when any such intent will be over. The cluster need not be
+	// asked about that again before askAgainAt, since it grants nothing for the longest ttl after it has accepted a loss.
 	lostUntil, askAgainAt client.Instant
 }
 
@@ -65,7 +66,7 @@ func (k *keeper) declare(ctx context.Context, db replica, lease *client.Lease) e
 	})
 }
 
-// heedIntent makes the shard's intent ours, if there is one.
+// heedIntent reads the shard's intent, if there is one. It waits out that of another database, and then takes the intent on as ours.
 func (k *keeper) heedIntent(ctx context.Context, db replica, lease *client.Lease) error {
 	var item client.Item
 	err := insist(ctx, lease, "look for an earlier promotion", func() (err error) {
@@ -102,12 +103,13 @@ func (k *keeper) heedIntent(ctx context.Context, db replica, lease *client.Lease
 	return nil
 }
 
-// undoTime is until the next keepDown has ended, at its slowest.
+// undoTime is the longest that it can take to undo a late promotion: the time until the next keepDown has ended.
 func (db replica) undoTime() time.Duration {
 	return checkEvery + checkTries*db.DemoteTime + db.StopTime
 }
 
-// heedRestore waits out an intent that a backup may be too old to have, or that was in a lost history. Its times are lost with it, so they are taken to be ours.
+// heedRestore waits out an intent that a backup may be too old to have, or that was in a lost history. That intent's times are lost with
+// it, so it assumes that the earlier holder had the same time limits as we have.
 func (k *keeper) heedRestore(ctx context.Context, db replica, lease *client.Lease) error {
 	if now := client.Now(); now >= k.intents.askAgainAt && !db.StopIsFinal {
 		var answer *pb.Answer
@@ -156,8 +158,8 @@ func (k *keeper) withdraw(ctx context.Context, lease *client.Lease) {
 	}
 }
 
-// withdrawWhenSettled is for a database that leads. Its demotion begins after ctx has ended, and so is the last word
-// if no promotion can take effect by then.
+// withdrawWhenSettled withdraws the intent while the database still leads, once no promotion can take effect any more. The reign's demotion
+// begins only after ctx has ended, so it will then be the last word.
 func (k *keeper) withdrawWhenSettled(ctx context.Context, lease *client.Lease, p *promoter) {
 	p.over.await(lingerTime) // Most hooks leave nothing running.
 	for ; k.intents.ours != 0 && ctx.Err() == nil; _ = pause(ctx, feedEvery) {

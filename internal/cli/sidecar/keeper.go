@@ -16,7 +16,8 @@ import (
 type keeper struct {
 	*sidecar
 	db replica
-	// life ends when hold does, or the shard is taken from it. keepWatch has then returned once watched happens, and all else once done does.
+	// life ends when hold does, or when the shard is removed from its list. After that, watched happens once keepWatch has returned, and
+	// done once all of the keeper's other work has.
 	life          context.Context
 	leave         context.CancelFunc
 	watched, done event
@@ -24,9 +25,9 @@ type keeper struct {
 	wished            atomic.Pointer[Shard]
 	restand, requorum mailbox.Bell
 
-	// serving is set while the database leads. Under a lease it has a position to give only then.
+	// serving is set while the database leads. While the node has the lease, the database gives a position only then.
 	serving atomic.Pointer[reign]
-	// ledUnder is the last token under which the database has led. It is used with the turn.
+	// ledUnder is the last token under which the database has led. It is guarded by the turn.
 	ledUnder uint64
 	// offered is the last position that it gave as a standby.
 	offered  atomic.Pointer[client.Position]
@@ -34,7 +35,7 @@ type keeper struct {
 	blank    blankness
 	// slowestReading is the time.Duration of the slowest position that the cluster has been given.
 	slowestReading atomic.Int64
-	// shortfall is that of the last promotion which had one.
+	// shortfall describes the last promotion during which the database restarted, if any did.
 	shortfall   atomic.Pointer[shortfall]
 	closeDriver func()
 	tending
@@ -44,20 +45,21 @@ type keeper struct {
 	// stirred rings when keepWatch may have something new to do.
 	stirred mailbox.Bell
 
-	// turn is full while somebody is steering the database, so that no demotion hits a later promotion.
+	// turn is a lock, which is held while the channel is full. Whoever promotes, demotes or redirects the database holds it, so that no
+	// demotion can hit a later promotion.
 	turn chan struct{}
-	// hurry takes a demotion that has the turn out of the queue.
+	// A send on hurry makes a demotion that has the turn begin at once, if it is waiting in the queue of hooks.
 	hurry chan struct{}
 	// promotedAt is the client.Instant of the last moment at which the database may have been promoted or have led, or zero if it has not.
 	promotedAt atomic.Int64
-	// demotedAt is when the last demotion ended. It is used with the turn.
+	// demotedAt is when the last demotion ended. It is guarded by the turn.
 	demotedAt client.Instant
-	// doubtUntil is the client.Instant when the promotions that we have lost sight of can no longer take effect. It is
-	// zero once the database has been demoted after that, and only then may a lease be released. It is set with the turn.
+	// doubtUntil is the client.Instant when the promotions that we have lost sight of can no longer take effect. It is zero once the
+	// database has been demoted after that, and only then may a lease be released. It is written only with the turn.
 	doubtUntil atomic.Int64
 	intents    intents
-	// rearguard is the watchdog of a reign that ended in doubt. It goes on demoting should we die, until the doubt is over or
-	// the next reign's has taken that on. It is used with the turn.
+	// rearguard is the watchdog of a reign that ended in doubt. If we die, it goes on demoting the database until the doubt is over. It is
+	// dismissed then, or once the next reign's watchdog has taken the doubt on. It is guarded by the turn.
 	rearguard *watchdog
 }
 
@@ -75,7 +77,8 @@ func (k *keeper) tryTurn() bool {
 	}
 }
 
-// takeTurnUnless takes whoever has the turn out of the queue.
+// takeTurnUnless waits for the turn, and reports false if ended is closed first. Meanwhile it hurries any demotion that has the turn and is
+// waiting in the queue of hooks.
 func (k *keeper) takeTurnUnless(ended <-chan struct{}) bool {
 	for {
 		select {
@@ -98,7 +101,8 @@ func (k *keeper) keepWatch(started func()) {
 	leavePost := k.takePost(k.life)
 	defer func() { leavePost() }()
 	defer k.db.demotions.look() // Which clears away what is left of strays that have ended.
-	// A hold that is started twice must not demote the primary of the first. The cluster gives us the name only once that is silent.
+	// If hold is started twice, the second must not demote the first one's primary. So it waits until the first has gone from this machine,
+	// or until the cluster has given us the node's name, which it does only once the first is silent.
 	for !k.alone.Load() && !k.joined.happened() {
 		if started(); pause(k.life, retryEvery) != nil {
 			return
@@ -111,7 +115,7 @@ func (k *keeper) keepWatch(started func()) {
 		if !k.alone.Load() {
 			leavePost = k.takePost(k.life)
 		}
-		if k.life.Err() == nil { // Otherwise the database may by now be our successor's.
+		if k.life.Err() == nil { // Once our life has ended, the database may belong to a later keeper.
 			k.keepDown()
 		}
 		k.db.demotions.look()
@@ -122,8 +126,8 @@ func (k *keeper) keepWatch(started func()) {
 	k.resolveDoubt(func() bool { return true })
 }
 
-// demoteFirst is needed because the database may have been left leading, with no watchdog to say otherwise. But most likely it is a
-// standby, perhaps one that is still starting, and no lease sets a deadline. So it is given long before it is stopped.
+// demoteFirst demotes the database at the start, since it may have been left leading with no watchdog. Most likely it is a standby, perhaps
+// one that is still starting, and no lease sets a deadline. So it is given a long time before it is stopped by force.
 func (k *keeper) demoteFirst(tried func()) {
 	k.takeTurn()
 	defer k.endTurn()
@@ -174,7 +178,8 @@ func (k *keeper) awaitRound(hurry <-chan struct{}) bool {
 	return k.life.Err() == nil
 }
 
-// takePost lets a dead keeper's watchdog hand over its doubt. That is accepted only before keepWatch has its last turn.
+// takePost announces that this keeper looks after the database. A dead keeper's watchdog can then hand its doubt over to us. We accept that
+// only until ctx ends, so that keepWatch still resolves it in its last turn.
 func (k *keeper) takePost(ctx context.Context) (leave func()) {
 	leave, taken := k.db.takePost(keeping, func(until client.Instant) bool {
 		k.takeTurn()
@@ -212,8 +217,8 @@ func (k *keeper) notePromotion() {
 	k.stirred.Ring()
 }
 
-// keepDown stops a database that cannot be demoted only while a promotion may have taken effect. Later that is a standby in
-// trouble, which declines the shard.
+// keepDown demotes a database that has no lease. If that fails, it stops the database only if a promotion may lately have taken effect.
+// Otherwise the database is just a standby in trouble, and the node declines the shard.
 func (k *keeper) keepDown() {
 	began, promotedAt := client.Now(), client.Instant(k.promotedAt.Load())
 	switch {
@@ -259,7 +264,8 @@ func (k *keeper) obstacle() error {
 	return k.db.demotions.obstacle()
 }
 
-// outwaitObstacle waits only while in doubt. We then have to keep the lease anyway, and an obstacle may pass long before the doubt does.
+// outwaitObstacle waits for an obstacle to pass, but only while a promotion is in doubt. We then have to keep the lease anyway, and the
+// obstacle may pass long before the doubt does.
 func (k *keeper) outwaitObstacle(lease *client.Lease) {
 	k.resolveDoubt(func() bool { return lease.Held() && k.obstacle() != nil })
 }
@@ -288,14 +294,14 @@ func (k *keeper) lead(lease *client.Lease) {
 	k.note((*standby).granted)
 	why, led := errBusy, false
 	if k.awaitTurn() {
-		k.tryDemoteAfter(k.db.CheckTime) // An operator's move may have come with no reading.
+		k.tryDemoteAfter(k.db.CheckTime) // An operator's move may have granted the shard with no reading, which would have tried the hook.
 		k.outwaitObstacle(lease)
 		why = cmp.Or(lease.Err(), askedToGo(k.life, lease), k.obstacle())
 		if why == nil {
 			why = r.run()
 			r.noteRestart()
 		}
-		k.resolveDoubt(lease.Held) // Of an earlier reign, if this one never began.
+		k.resolveDoubt(lease.Held) // If this reign never began, an earlier one may still be in doubt.
 		if !k.inDoubt() {
 			k.withdraw(lease.Context(), lease)
 		}
@@ -315,7 +321,8 @@ func (k *keeper) lead(lease *client.Lease) {
 	}
 }
 
-// hasLed is true in the context of a release, and so of its last position, if the database has led under that lease, and has not died since.
+// hasLed is a key in the context of a release, and so in that of the last reading of the position. Its value is true if the database has
+// led under that lease, and has not died since.
 type hasLed struct{}
 
 // releaseReason leaves most failures unexplained, since they may pass in a moment. The cluster paces the next tries.
@@ -331,8 +338,8 @@ func releaseReason(why error) (reason client.ReleaseReason) {
 	return reason
 }
 
-// awaitTurn waits for as long as a demotion may take. One that takes longer may never end, and nobody would lead
-// meanwhile. But a lease that guards against an earlier promotion has to be kept anyway.
+// awaitTurn waits for the turn for as long as a demotion may take, and then reports false. A demotion that takes longer may never end, and
+// nobody would lead meanwhile. While a promotion is in doubt it waits on, since the lease has to be kept anyway.
 func (k *keeper) awaitTurn() bool {
 	for hurry := k.hurry; ; {
 		select {

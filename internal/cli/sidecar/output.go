@@ -54,8 +54,8 @@ func (h Host) start(cmd *exec.Cmd, name string) (<-chan error, error) {
 	return exited, nil
 }
 
-// bequeath leaves a pipe to a scribe, which lasts as long as the pipe has writers. A database that a hook has
-// started may print to it for months, and must neither block when we are frozen nor die when we exit.
+// bequeath hands a hook's pipe to a scribe, which is a process that logs what comes through the pipe for as long as that has writers. A
+// database that a hook has started may print to it for months, and must neither block when we are frozen nor die when we exit.
 func (h Host) bequeath(pipe *os.File, name string) error {
 	cmd := h.command(Scribe)
 	cmd.Args = append(cmd.Args, "--", name)

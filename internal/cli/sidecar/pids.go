@@ -25,7 +25,8 @@ var errNamesNone = errors.New("it must name a process, and names 0")
 
 var errOnlyBystanders = errors.New("it names only tenure hold itself, or what has started that")
 
-// pids runs the pids hook, if there is one. That gives at least one process, and only those that a fuse can kill. A driver's have yet to be checked.
+// pids runs the pids hook, if there is one, or asks the driver. A hook's answer has at least one process, and only those that a fuse can
+// kill. The caller has yet to check a driver's answer for that.
 func (db replica) pids(ctx context.Context) (pids []int, err error) {
 	if !db.hasPids() {
 		return nil, nil
@@ -55,8 +56,8 @@ func (db replica) sift(printed string) ([]int, error) {
 	return nil, err
 }
 
-// running also fails if all that run have the hook in their command lines. Those are tied, in case they are part of the database,
-// but a search finds them whether or not that runs.
+// running is the function of that name, but it also fails if every live process has the pids hook's text in its command line. A search such
+// as pgrep -f finds those whether or not the database runs. Beside other processes they are kept, in case they are part of the database.
 func (db replica) running(pids []int) ([]int, error) {
 	alive, err := running(pids)
 	lacksHook := func(pid int) bool { return !strings.Contains(readProc(strconv.Itoa(pid), "cmdline"), db.Pids) }
@@ -69,7 +70,7 @@ func (db replica) running(pids []int) ([]int, error) {
 // named has the processes that the pids hook last named, oldest first.
 type named struct{ all atomic.Pointer[[]instance] }
 
-// set adds those with the ids to some that are known.
+// set replaces the named processes with those that have the ids, together with the instances in all.
 func (n *named) set(pids []int, all ...instance) {
 	for _, pid := range pids {
 		all = append(all, cmp.Or(instanceOf(pid), instance{pid: pid, began: math.MaxUint64})) // One that has ended comes last, and never runs.
@@ -89,7 +90,7 @@ func (n *named) get() (pids []int) {
 	return pids
 }
 
-// oldest may have ended since it was named.
+// oldest returns the oldest of the named processes, which may have ended since.
 func (n *named) oldest() instance { return cmp.Or(n.instances()...) }
 
 // kill returns nil once they have all ended.
@@ -148,13 +149,14 @@ func (db replica) checkFuse() error {
 	return db.blame("pids", err)
 }
 
-// keepFindingPids is for the time of a promotion, which may restart the database long before it ends.
+// keepFindingPids runs the pids hook again and again during a promotion, which may restart the database long before it ends.
 func (db replica) keepFindingPids(ctx context.Context) (enough func()) {
 	return repeat(ctx, checkEvery, func(ctx context.Context) { _ = db.findPids(ctx) }) // It may be between two runs.
 }
 
-// isGone reports whether the database has no process left, and so cannot lead. Those that were last named must have ended, and the hook
-// must find no others. It may fail, as when the pid file has gone with its volume. But one that has never worked proves nothing.
+// isGone reports whether the database has no process left, and so cannot lead. The processes that were last named must have ended, and the
+// pids hook must find no others. The hook may also fail, as when the pid file has gone with its volume. But if it has never named a
+// process, that proves nothing.
 func (db replica) isGone() bool {
 	last := db.named.get()
 	if _, err := running(last); db.Driven || len(last) == 0 || !errors.Is(err, errNoProcess) {

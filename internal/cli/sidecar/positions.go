@@ -26,8 +26,8 @@ func (db replica) askPosition(ctx context.Context, patience time.Duration) (posi
 	return position, db.blame("position", err)
 }
 
-// read fails for a database that would not be promoted for want of a process to kill, so that another is chosen at once.
-// A failover waits for both hooks, so they run side by side.
+// read returns the database's position. It fails if the pids hook names no process that could be killed, since that database would not be
+// promoted, and another should be chosen at once. A failover waits for both hooks, so they run side by side.
 func (db replica) read(ctx context.Context, patience time.Duration) (client.Position, error) {
 	unkillable := make(chan error, 1)
 	go func() { unkillable <- db.findPids(ctx) }()
@@ -83,7 +83,7 @@ func (k *keeper) standbysPosition(ctx context.Context) (client.Position, error) 
 	var trying sync.WaitGroup
 	defer trying.Wait()
 	switch {
-	case vacant && k.db.follows() && !k.inDoubt(): // The turn keeps it from following while it is read, and so does a doubt.
+	case vacant && k.db.follows() && !k.inDoubt(): // Holding the turn keeps the database from being told to follow while it is read. In doubt it is never told to.
 		if !k.takeTurnUnless(ctx.Done()) {
 			return client.Position{}, context.Cause(ctx)
 		}
@@ -126,7 +126,8 @@ type blankness struct{ chances, toldBefore atomic.Uint64 }
 
 func (b *blankness) mayConfirm() { b.chances.Add(1) }
 
-// tellBlank is not repeated, since each word has the cluster ask again.
+// tellBlank tells the cluster that the replica may have lost all of its data. It does so once, until the replica has had another chance to
+// confirm a write, since each report makes the cluster ask again.
 func (k *keeper) tellBlank(ctx context.Context) error {
 	next := k.blank.chances.Load() + 1
 	if k.blank.toldBefore.Load() == next {
@@ -145,14 +146,16 @@ func (k *keeper) answersAsBlank(ctx context.Context) bool {
 	return ok && client.ForVacancy(ctx) && k.recall().unfit && copier.IsBlank() && k.tellBlank(ctx) == nil
 }
 
-// A shortfall is a promotion in which the database restarted, and so may have stored the token in a history that lacks its last writes.
+// A shortfall records a promotion during which the database restarted. The database may then have stored the token in a history that lacks
+// its last writes.
 type shortfall struct {
 	token   uint64
 	offered client.Position
 }
 
-// checkWhole fails for a database that did. Its epoch would outrank the replicas that have those writes.
-// A driver stores the token only over the connection on which it has checked the offer, and its offsets may begin again with each epoch.
+// checkWhole fails if the database has stored the token of such a promotion, and is behind the position that it offered. Its epoch would
+// otherwise outrank the replicas that have those writes. A driver is exempt: it stores the token only over the connection on which it has
+// checked the offer, and its offsets may begin again with each epoch.
 func (k *keeper) checkWhole(position client.Position) error {
 	if s := k.shortfall.Load(); s != nil && !k.db.Driven && position.Epoch == s.token && position.Offset < s.offered.Offset {
 		return fmt.Errorf("%w: it restarted in its promotion, and has the offset %d where it offered %d; rebuild it, "+
@@ -161,7 +164,7 @@ func (k *keeper) checkWhole(position client.Position) error {
 	return nil
 }
 
-// position is that of a database that leads.
+// position returns the position of a database that leads, and counts the failures to give one.
 func (r *reign) position(ctx context.Context) (client.Position, error) {
 	position, err := r.measure(ctx)
 	switch {
@@ -179,8 +182,9 @@ func (r *reign) position(ctx context.Context) (client.Position, error) {
 	return position, err
 }
 
-// measure ends the reign if the database's epoch is not its token, since its next failover could lose any write. A reign whose first
-// position was a bare number is spared: its hooks have been replaced since, and the old promote hook stored no token.
+// measure reads the position of a database that leads. It ends the reign if the database's epoch is not its token, since its next failover
+// could lose any write. A reign whose first position was a bare number is spared: its hooks have been replaced since, and the old promote
+// hook stored no token.
 func (r *reign) measure(ctx context.Context) (client.Position, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -202,8 +206,8 @@ func (r *reign) measure(ctx context.Context) (client.Position, error) {
 	return position, err
 }
 
-// breaksBound reports whether the database keeps failing to give its position while a max_lag applies. Rebalancing and drains ask
-// for that too, and are no reason to depose it.
+// breaksBound reports whether the database keeps failing to give its position while a max_lag applies. Rebalancing and drains ask for
+// positions too, but failing them is no reason to give the shard up.
 func (r *reign) breaksBound(ctx context.Context) bool {
 	if r.unmeasured.Load() < checkTries {
 		return false

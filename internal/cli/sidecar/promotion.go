@@ -29,7 +29,8 @@ type outcome struct {
 	Error string
 }
 
-// A farewell follows the outcome, and tells a promoter that has seen the promotion to its end from one that was killed, or has lost sight of it.
+// A farewell is the promoter's last message, after the outcome. It shows that the promoter has seen the promotion to its end, and was
+// neither killed nor lost sight of it.
 type farewell struct{}
 
 // Promote is the promoter's process. It runs the promote hook for the database that its input names, aborts
@@ -132,19 +133,20 @@ func awaitOrder(ctx context.Context, input io.Reader) (promoteOrder, error) {
 	}
 }
 
-// lifelineFD is the promoter's end of a pipe whose other end only the watchdog has. Nothing is ever written to it.
+// lifelineFD is the promoter's end of the lifeline, a pipe whose other end only the watchdog has. Nothing is ever written to it.
 const lifelineFD = 4
 
 // tieHook has the kernel kill the hook's process group if we die, in case the keeper and the watchdog die with us. Where the
 // watchdog has a fuse, its death does that too: we may be frozen beyond any signal's reach, and thaw no sooner than the hook.
 //
-// A success ends the second tie, since a watchdog also ends in good order. Where the database is not tied either, it ends both.
+// When the hook succeeds, the tie to the watchdog is ended, since a watchdog also exits in good order. If the database has no fuse either,
+// both ties are ended.
 func tieHook(hook int, toWatchdog bool) (succeeded, untie func()) {
 	f, err := newFuse()
 	if err != nil {
 		return func() {}, func() {} // Only Linux has one.
 	}
-	_ = f.set([]int{-hook}, mono.Never) // Without it, there is still the brand.
+	_ = f.set([]int{-hook}, mono.Never) // If this fails, the hook's processes can still be found by their brand.
 	if !toWatchdog {
 		return f.defuse, f.defuse
 	}
@@ -174,7 +176,8 @@ func awaitHook(ctx context.Context, input io.Reader, exited <-chan syscall.WaitS
 	return outcome{Answered: true}
 }
 
-// reap buries this process's children, the adopted too. It says how one of them ended, and when none is left.
+// reap waits for this process's children, the adopted ones too. It sends the status of the child with the pid on exited, and closes
+// childless when none is left.
 func reap(pid int) (exited chan syscall.WaitStatus, childless chan struct{}) {
 	exited = make(chan syscall.WaitStatus, 1)
 	childless = make(chan struct{})
@@ -195,7 +198,8 @@ func reap(pid int) (exited chan syscall.WaitStatus, childless chan struct{}) {
 	return exited, childless
 }
 
-// A promotion is the other end of Promote. We and the watchdog each have one, so either can see it to its end.
+// A promotion is what the keeper or the watchdog knows of a promoter, from its reports. Each of the two has its own, so either can see the
+// promotion to its end.
 type promotion struct {
 	pid int
 	// These are set before reported is closed. The deadline is when what is out of sight can no longer take effect. It counts from
@@ -203,9 +207,10 @@ type promotion struct {
 	outcome  outcome
 	deadline client.Instant
 	reported event
-	exited   event // The promoter has, so its id may be another's.
+	exited   event // The promoter has exited, so its id may now be another process's.
 	over     event
-	// These are set before over is closed. The promoter has died, and then everything that had its brand has been killed.
+	// These are set before over is closed. orphaned means that the promoter has died, and swept that everything with its brand has since
+	// been killed.
 	orphaned, swept bool
 	brand           *brand // It may be nil.
 	doomed          event  // Nil until doom is called.
@@ -253,11 +258,11 @@ func (p *promotion) close() {
 func (p *promotion) answered() bool  { return p.reported.happened() && p.outcome.Answered }
 func (p *promotion) succeeded() bool { return p.answered() && p.outcome.Error == "" }
 
-// outOfSight reports whether the promotion may have work under way that its being over says nothing about.
+// outOfSight reports whether the promotion may have handed on work that goes on even when all of its own processes have ended.
 func (p *promotion) outOfSight() bool { return !p.answered() || p.over.happened() && p.orphaned }
 
-// hookHasEnded reports whether all that is left of the promotion is what the hook has meant to leave, or has handed on.
-// It is for a stop that is final, since only then is the brand indelible.
+// hookHasEnded reports whether the hook itself has ended, so that all that is left of the promotion is what it has meant to leave, or has
+// handed on. Use it only with StopIsFinal, since only then is the brand indelible.
 func (p *promotion) hookHasEnded() bool {
 	return p.succeeded() || p.over.happened() && (!p.orphaned || p.swept)
 }
@@ -265,7 +270,8 @@ func (p *promotion) hookHasEnded() bool {
 // hasLeftovers reports whether a hook that has succeeded may have left a process running.
 func (p *promotion) hasLeftovers() bool { return p.succeeded() && (!p.over.happened() || p.orphaned) }
 
-// finalStop is for when hookHasEnded. What the hook has left is killed first, since it may be the rest of the promotion.
+// finalStop stops the database once hookHasEnded is true. What the hook has left is killed first, since it may be the rest of the
+// promotion.
 func (db replica) finalStop(p *promotion) {
 	if p.hasLeftovers() && p.brand != nil {
 		<-p.doom()
@@ -287,8 +293,8 @@ func (p *promotion) doom() (doomed event) {
 	return p.doomed
 }
 
-// settled reports whether a demotion that begins now is the last word. It is told when the promotions of earlier reigns
-// can no longer take effect.
+// settled reports whether a demotion that begins now is the last word. doubtUntil is when the promotions of earlier reigns can no longer
+// take effect.
 func (p *promotion) settled(doubtUntil client.Instant) bool {
 	now := client.Now()
 	return now >= doubtUntil && p.over.happened() && (now >= p.deadline || !p.outOfSight())
@@ -368,7 +374,7 @@ func (db replica) startPromoter() (*promoter, error) {
 	input, err := cmd.StdinPipe()
 	var brand string
 	if err == nil {
-		brand, err = startBranded(cmd, db.StopIsFinal) // Then no intent makes the next holder wait for what gets away.
+		brand, err = startBranded(cmd, db.StopIsFinal) // With StopIsFinal no intent makes the next holder wait, so no process may escape the brand.
 	}
 	if err != nil {
 		return nil, errors.Join(err, report.Close(), secondReport.Close(), lifeline.Close())
@@ -377,8 +383,8 @@ func (db replica) startPromoter() (*promoter, error) {
 	return &promoter{promotion: followPromotion(cmd.Process.Pid, brand, report, db.PromoteTime), db: db, brandValue: brand, input: input, secondReport: secondReport, lifeline: lifeline}, nil
 }
 
-// promote waits for the answer. Nothing but the end of ctx or of PromoteTime cuts
-// that short, not even an operator: to kill a client such as ssh does not take back what it has asked for.
+// promote runs the promotion, and waits for its outcome. Only the end of ctx or of PromoteTime cuts that short, and an operator cannot:
+// killing a client such as ssh does not take back what it has asked for.
 func (p *promoter) promote(ctx context.Context, order database.Promotion) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, p.db.PromoteTime, fmt.Errorf("the promotion has taken %v", p.db.PromoteTime))
 	defer cancel()

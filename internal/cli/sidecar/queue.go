@@ -23,7 +23,7 @@ type queue chan struct{}
 // newQueue has two places for each core, so that one hook can run while the next is being started.
 func newQueue() queue { return make(queue, 2*runtime.GOMAXPROCS(0)) }
 
-// A place is given up by calling it, any number of times.
+// A place is a hook's place among those that may run. Call it to give it up, any number of times.
 type place func()
 
 func noPlace() {}

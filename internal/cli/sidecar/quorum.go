@@ -11,7 +11,7 @@ import (
 	"tenure/client"
 )
 
-// findQuorum asks for the one that the cluster relies on, since a driver must keep it from the first write.
+// findQuorum asks the cluster which quorum it relies on, since a driver must keep that one from the first write.
 func (r *reign) findQuorum() error {
 	if !r.db.Driven {
 		return nil
@@ -46,8 +46,8 @@ func (r *reign) keepQuorum() {
 	}
 }
 
-// setQuorum keeps what the cluster has been told true at every moment. The cluster first gets a quorum that both the old setting and the
-// new one keep, then the database changes, and only then does the cluster rely on that.
+// setQuorum changes the quorum in steps, so that what the cluster has been told is true at every moment. The cluster first gets a quorum
+// that both the old setting and the new one satisfy. Then the database changes, and only then is the cluster told the new quorum.
 func (r *reign) setQuorum(ctx context.Context, wanted client.Quorum) error {
 	if r.db.Driven {
 		if between := keptByBoth(r.quorum, wanted); between.Copies != r.quorum.Copies || len(between.Members) != len(r.quorum.Members) {

@@ -20,7 +20,8 @@ type reign struct {
 	db     replica
 	lease  *client.Lease
 
-	// These are set once the database leads. over ends, with the reason, when it has to be demoted, and served when the demotion begins.
+	// These are set once the database leads. over ends, with the reason, when the database has to be demoted. served ends when the demotion
+	// begins.
 	over, served context.Context
 	end          context.CancelCauseFunc
 	// unmeasured counts the failures in a row to give a position. A hook that is late counts as checkTries.
@@ -28,7 +29,7 @@ type reign struct {
 	firstPosition atomic.Pointer[client.Position]
 	// quorum is the one that the cluster may be relying on, for a driver's shard.
 	quorum client.Quorum
-	// sound has the database's processes at the last check that it passed. It has died if they had all ended before its demotion.
+	// sound has the database's processes as of the last check that it passed. died is set if they had all ended before its demotion.
 	sound named
 	died  bool
 }
@@ -60,7 +61,7 @@ func (r *reign) run() error {
 		return err
 	}
 	k.dismissRearguard()
-	k.outwaitObstacle(lease) // It may have left a demotion running.
+	k.outwaitObstacle(lease) // The rearguard may have left a demotion running.
 	defer func() {
 		if k.inDoubt() {
 			dog.standGuard()
@@ -95,7 +96,7 @@ func (r *reign) run() error {
 	return why
 }
 
-// promote returns nil if the database leads, and has every write that it was chosen for. It is given the instance that the watchdog would kill.
+// promote returns nil if the database leads, and has every write that it was chosen for. tied is the instance that the watchdog would kill.
 func (r *reign) promote(p *promoter, tied instance) error {
 	k, db, lease := r.keeper, r.db, r.lease
 	offered := *cmp.Or(k.offered.Load(), &client.Position{Bare: true})
@@ -149,7 +150,7 @@ func (r *reign) noteRestart() {
 	_ = k.noteInstance(r.lease.Context()) // If this fails, the next reading tries again.
 }
 
-// serve returns when the database has to be demoted, with the reason. It is told when a stray last stirred before the promotion.
+// serve returns when the database has to be demoted, with the reason. stirred is when a stray last ran before the promotion.
 func (r *reign) serve(monitored context.Context, p *promoter, dog *watchdog, stirred client.Instant) error {
 	k, db := r.keeper, r.db
 	r.over, r.end = context.WithCancelCause(monitored)
@@ -218,7 +219,8 @@ func (r *reign) awaitOrderToGo(dog *watchdog) error {
 // stepDown returns once the database does not lead, and either no promotion can change that or the lease has ended.
 func (r *reign) stepDown(p *promoter, why error) {
 	k, db, lease := r.keeper, r.db, r.lease
-	// The shard would otherwise count as led for as long as this takes. It is said again and again, since a new leader has not heard.
+	// Tell the cluster that the database no longer leads, or the shard would count as led for as long as this takes. This is repeated,
+	// since a new leader has not heard it.
 	defer repeat(lease.Context(), db.DemoteTime, func(ctx context.Context) {
 		k.bid(ctx, lease, &pb.BidRequest_Bid{Following: true, Decline: true})
 	})()
@@ -241,7 +243,8 @@ func (r *reign) stepDown(p *promoter, why error) {
 	if !over {
 		db.log().Info("waiting for the processes that the promote hook has left")
 	}
-	// Were we to wait for those of a success without the lease, the watchdog would stop a database that only follows.
+	// Wait for the processes that the promote hook has left. After a successful promotion, wait only while the lease is held: otherwise the
+	// watchdog would stop a database that is only following.
 	for !over && (lease.Held() || !p.succeeded()) {
 		over = p.over.await(checkEvery)
 		k.db.keepDown()

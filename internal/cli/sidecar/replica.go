@@ -31,13 +31,14 @@ type replica struct {
 	Token       uint64
 	// HasSiblings means that the node stands for other shards too, each of which may have a watchdog.
 	HasSiblings bool
-	// driver is nil unless the hooks are Driven, and in the watchdog.
+	// driver is nil unless the hooks are Driven. It is also nil in the watchdog.
 	driver    database.Database
 	host      Host
 	demotions *demotions
 	named     *named
 	queue     queue
-	// hurry, if set, has the demote hook queue until it is ready. Otherwise that hook has a deadline to keep, and begins at once.
+	// If hurry is set, the demote hook waits in the queue of hooks, until hurry is ready at the latest. Otherwise that hook has a deadline
+	// to keep, and begins at once.
 	hurry <-chan struct{}
 	// ousted is closed when a watch has been dismissed, and must run no more hooks.
 	ousted <-chan struct{}
@@ -54,15 +55,15 @@ func (db replica) queueingUntil(hurry <-chan struct{}) replica {
 }
 
 const (
-	keeping Role = "keeper"  // That of `tenure hold` itself.
-	demoter Role = "demoter" // That of the shell that waits for a demote or stop hook.
+	keeping Role = "keeper"  // The role of `tenure hold` itself.
+	demoter Role = "demoter" // The role of the shell that waits for a demote or stop hook.
 )
 
 const markPrefix = "tenure/"
 
 // mark is the name by which any process on the machine can find those that have a role for this database.
 func (db replica) mark(role Role) string {
-	directory, _ := os.Getwd() // If there is none, there is none for our successor.
+	directory, _ := os.Getwd() // If this fails, it fails for the next hold too, so the marks still agree.
 	sum := sha256.Sum256(fmt.Appendf(nil, "%q", []string{db.Node, db.Shard, db.Stop, directory}))
 	return fmt.Sprintf("%s%s/%x", markPrefix, role, sum[:16])
 }
@@ -83,7 +84,7 @@ func (db replica) log() *slog.Logger {
 	return db.host.Log.With("shard", db.Shard, "token", db.Token)
 }
 
-// ask gives the database a time for something, which counts from when there is room for a hook.
+// ask puts a question to the database. Its patience counts from when the queue has room for a hook.
 func (db replica) ask(ctx context.Context, patience time.Duration, question func(context.Context, database.Database) error) error {
 	place := db.queue.enter(ctx, nil)
 	defer place()
@@ -116,8 +117,8 @@ func (db replica) database(h hooks) database.Database {
 	return h
 }
 
-// monitor returns, with the reason, when the database has died or ctx has ended. Its word only begins a
-// demotion, so a wrong one costs a failover and nothing else.
+// monitor returns, with the reason, when the database has died or ctx has ended. Its return only begins a demotion, so a false alarm costs
+// a failover and nothing else.
 func (db replica) monitor(ctx context.Context, lease *client.Lease) error {
 	if db.Driven {
 		db.named.oldest().awaitEnd(ctx)
@@ -187,7 +188,7 @@ func (db replica) keepDown() {
 		}
 	}
 	db.log().Warn("stopping the database: it was not demoted", "error", err)
-	db.stopTelling(demote, db.isGone) // Only a stop is believed, but the demote hook may be the first to work again.
+	db.stopTelling(demote, db.isGone) // Only a successful stop ends this, but the demote hook is tried meanwhile, in case it works first.
 }
 
 // stop runs the stop hook until it succeeds, or the database's processes are gone. There is nothing harder to fall back on, so an attempt that is
@@ -216,7 +217,7 @@ func (db replica) stopTelling(failed func(), needless func() bool) {
 		patience = max(patience, 2*time.Since(began))
 		if needless() {
 			db.log().Warn("the stop hook failed, but the database's processes are gone", "error", err)
-			db.demotions.record("stop", nil) // Nothing would run it again, and so it would bar the database for good.
+			db.demotions.record("stop", nil) // Nothing would run the stop hook again, so its failure would keep the node from ever taking a lease.
 			return
 		}
 		failed()

@@ -41,7 +41,7 @@ func (s *instances) expectOwn(until client.Instant) {
 	s.ownUntil = until
 }
 
-// isOwn is true of only one instance for each demotion.
+// isOwn reports whether a new instance was started by our own demotion. It is true of only one instance for each demotion.
 func (s *instances) isOwn(now client.Instant) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -78,7 +78,7 @@ func (s *instances) checkUnchanged() error {
 	return nil
 }
 
-// presentInstance is that of the processes that were last named.
+// presentInstance returns the oldest live one of the processes that were last named.
 func (db replica) presentInstance() instance {
 	for _, i := range db.named.instances() {
 		if db.hasPosition() && i.runs() {
@@ -88,8 +88,8 @@ func (db replica) presentInstance() instance {
 	return instance{}
 }
 
-// expectRestart comes before a demotion. If that restarts a sound database, nothing is lost, and the cluster is not told. It would
-// otherwise refuse the last position, and wait for every member of the quorum. ended is the lease's error.
+// expectRestart is called before a demotion. If a driver demotes a sound database by restarting it, nothing is lost, so the cluster is not
+// told of that restart. If it were, it would refuse the last position, and wait for every member of the quorum. ended is the lease's error.
 func (k *keeper) expectRestart(why, ended error, patience time.Duration) {
 	_, restarts := k.db.driver.(database.Restarter)
 	sound := releaseReason(why) == client.Planned || ended != nil && errors.Is(why, ended)

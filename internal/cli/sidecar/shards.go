@@ -37,7 +37,8 @@ type sidecar struct {
 	// newest has the keeper that was made last for each shard. Only Run uses it.
 	newest   map[string]*keeper
 	watching sync.WaitGroup
-	// standing lets one change of candidacy be under way at a time. In an outage, the client sees a repeat only of its last.
+	// standing lets one change of candidacy be under way at a time. In an outage each is repeated, and the client recognizes a repeat only
+	// of its latest change.
 	standing sync.Mutex
 }
 
@@ -138,8 +139,8 @@ func (s *sidecar) checkSuitable() (err error) {
 	return err
 }
 
-// awaitPromotions waits for one that an earlier `tenure hold` has begun, and could not have killed. Its watchdog is renewing
-// the lease meanwhile, which it could not do once we had registered.
+// awaitPromotions waits for any promotion that an earlier `tenure hold` has begun, and could not have killed. That hold's watchdog is
+// renewing the lease meanwhile, which it could not do once we had registered.
 func (db replica) awaitPromotions(ctx context.Context) {
 	warn := sync.OnceFunc(func() { db.log().Warn("waiting for the promotion that an earlier tenure hold has begun") })
 	for db.postIsTaken(Promoter) && pause(ctx, retryEvery) == nil {
@@ -226,7 +227,7 @@ func (s *sidecar) stand() error {
 	}
 }
 
-// takeUp waits for nothing, so that one shard's trouble holds up no other.
+// takeUp makes the keepers match a new list of shards. It waits for nothing, so that one shard's trouble holds up no other.
 func (s *sidecar) takeUp(shards []Shard) {
 	unwanted := maps.Clone(s.newest)
 	for _, shard := range shards {
@@ -258,7 +259,7 @@ func (s *sidecar) takeUp(shards []Shard) {
 	}
 }
 
-// keepStanding keeps the candidacy as it is wished, and withdraws it if the shard is taken away. It is told how the node stands already.
+// keepStanding keeps the candidacy as it is wished, and withdraws it if the shard is taken away. stood is how the node stands already.
 func (k *keeper) keepStanding(stood client.Candidacy) {
 	defer close(k.done)
 	var following sync.WaitGroup

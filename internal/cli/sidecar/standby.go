@@ -28,7 +28,8 @@ var (
 	errPromoting  = errors.New("the holder does not lead yet")
 )
 
-// A standby decides what is done about a shard between its leases. It has no clock, and does nothing itself: see keeper.tend.
+// A standby decides what is done about a shard between its leases. It has no clock, and does nothing itself: keeper.tend carries its
+// decisions out.
 //
 // A replica that has been read for a vacancy must take no more writes from the last holder. So that reading begins a new era, as a
 // lease does, and the database follows only a holder that the cluster has named within the present era.
@@ -54,7 +55,7 @@ type standby struct {
 	stance
 }
 
-// A stance is how the node is to stand.
+// A stance is what the node's candidacy is to say about its replica.
 type stance struct {
 	unfit     bool
 	condition client.ReplicaCondition
@@ -77,7 +78,7 @@ func (s *standby) forgetHolder() {
 	s.failingSince, s.retryAt = 0, 0
 }
 
-// heardOf takes the word of a watch, which may be late. So it only causes a question.
+// heardOf takes a change of holder from a watch. That may be late, so it only makes the standby ask the cluster who holds the shard.
 func (s *standby) heardOf(route client.Route) {
 	if route.Token != s.holder.Token && !s.leased {
 		s.forgetHolder()
@@ -158,8 +159,8 @@ func (s *standby) end(now client.Instant, e ending) {
 	s.retryAt = now.Add(wait)
 }
 
-// judge says whether the node is to stand as unfit. A vacant shard waits for a replica that is down and may be the furthest, but not
-// for one that is unfit. So that is said only while another node holds the shard, or once the wait would be over.
+// judge says whether the node is to stand as unfit. A vacant shard waits for a replica that is down and may be the furthest, but not for
+// one that is unfit. So the node says that it is unfit only while another node holds the shard, or once the wait would be over.
 func (s *standby) judge(now client.Instant) {
 	noUseWaiting := s.holder.Token != 0 || now.Sub(s.troubleSince) >= timing.ReplicaWait
 	s.unfit = s.why() != nil && (s.unfit || !s.leased && noUseWaiting)

@@ -72,8 +72,8 @@ func killAllBut(leader int) (sessions []int) {
 	return sessions
 }
 
-// survey returns, for each live process of the sessions, a number that rises whenever it runs. It ends a session in
-// which nothing is left but a stopped leader.
+// survey returns, for each live process of the sessions, a number that rises whenever it runs. If nothing is left of a session but its
+// stopped leader, it kills that.
 func survey(sessions map[int]bool) map[process]uint64 {
 	members := map[int][]procfs.ProcStat{}
 	for _, candidate := range allProcesses() {
@@ -146,8 +146,8 @@ func processesMarked(mark string) []process {
 // post names an abstract socket, which the kernel takes away with the process that listens on it.
 func (db replica) post(role Role) string { return "@" + db.mark(role) }
 
-// takePost tells other processes that this one has a role for the database. It fails if another still has. Each doubt that
-// is handed over is put to accept, if there is one.
+// takePost tells other processes that this one has a role for the database. It fails if another process still has the post. If accept is
+// not nil, it is called for each doubt that a watchdog hands over.
 func (db replica) takePost(role Role, accept func(until client.Instant) bool) (leave func(), taken bool) {
 	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: db.post(role)})
 	if err != nil {
@@ -176,7 +176,7 @@ func receiveDoubt(conn *net.UnixConn, accept func(until client.Instant) bool) {
 	}
 }
 
-// handOver reports whether a keeper has undertaken to go on demoting the database until then.
+// handOver gives a watchdog's doubt to a new keeper. It reports whether one has undertaken to go on demoting the database until doubtUntil.
 func (db replica) handOver(doubtUntil client.Instant) bool {
 	conn, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: db.post(keeping)})
 	if err != nil {
@@ -202,7 +202,7 @@ func isOurUser(peer *net.UnixConn) (ours bool) {
 	return ours
 }
 
-// postIsTaken tries to take the post. To call at it would fill the backlog of one that never accepts.
+// postIsTaken finds that out by trying to take the post. Connecting to it instead would fill the backlog of a listener that never accepts.
 func (db replica) postIsTaken(role Role) bool {
 	leave, taken := db.takePost(role, nil)
 	leave()

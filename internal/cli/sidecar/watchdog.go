@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	// A lease that is still held has DemoteTime left before Stop is due, and that is longer than this.
+	// feedEvery is how often the keeper tells the watchdog of a later deadline. That is often enough: a lease that is still held has
+	// DemoteTime left before Stop is due, and DemoteTime is longer than this.
 	feedEvery = 100 * time.Millisecond
 	// MinHookTime is the least DemoteTime or StopTime.
 	MinHookTime = 2 * feedEvery
@@ -27,16 +28,16 @@ const (
 	abortTime = 50 * time.Millisecond
 )
 
-// A charge is the first line of JSON on a watch's input. Orders follow.
+// A charge is the first line of JSON that the keeper sends to a watch, which is the watchdog's work for one lease. Orders follow it.
 type charge struct {
 	Database replica
 	order
-	// Promoter is the id of the process whose report the watchdog has been given, and Brand is what that passes on.
+	// Promoter is the id of the promoter whose report the watchdog has been given, and Brand is the brand of its processes.
 	Promoter int
 	Brand    string
 	// DoubtUntil is the keeper's, from before this promotion.
 	DoubtUntil client.Instant
-	// Intent is the revision of the keeper's, if it has one.
+	// Intent is the revision of the keeper's intent, if it has one.
 	Intent uint64
 	// Certs are those that the keeper has in use, if it has any.
 	Certs *certs.Copy
@@ -51,13 +52,13 @@ type order struct {
 	Pids []int
 	// Demoted means that the database does not lead, but that a promotion may yet take effect. So it is kept down, and not stopped.
 	Demoted bool
-	// Dismissed means that it does not lead, and that the rest is somebody else's business.
+	// Dismissed means that the database does not lead, and that the watch has nothing more to do.
 	Dismissed bool
 }
 
-// watch guards one lease. Unless it is dismissed first, it stops the database when its time
-// comes or its input ends, and then keeps it down, and its lease renewed, for as long as a promotion may still take effect. After that
-// it releases the lease, if `tenure hold` is dead. It writes a line when it is ready, and another if it begins to stop.
+// watch guards one lease, in the watchdog's process. Unless it is dismissed first, it stops the database when StopAt comes or its input
+// ends. It then keeps the database down, and its lease renewed, for as long as a promotion may still take effect. After that it releases
+// the lease, if `tenure hold` is dead. It writes a line to the keeper when it is ready, and another if it begins to stop the database.
 func (s *watchShares) watch(input io.Reader, report io.ReadCloser, keeper io.Writer) error {
 	var c charge
 	lines := json.NewDecoder(input)
@@ -98,10 +99,10 @@ func (s *watchShares) watch(input io.Reader, report io.ReadCloser, keeper io.Wri
 	if latest.Dismissed {
 		return nil
 	}
-	fmt.Fprintln(keeper)      // It may live, and have a renewal that we did not hear of in time.
+	fmt.Fprintln(keeper)      // The keeper may be alive, and have a renewal that we did not hear of in time.
 	defer db.demotions.look() // Which clears away what is left of strays that have ended.
 	if !latest.Demoted {
-		go db.log().Error("stopping the database: tenure hold has died, or has not demoted it in time") // An error waits for the log.
+		go db.log().Error("stopping the database: tenure hold has died, or has not demoted it in time") // Logging an error can wait for the log, and the stop must not.
 	}
 	promotion.abort(abortTime)
 	// The rule of reign.stepDown: the last demotion begins when no promotion can take effect any more.
@@ -109,7 +110,8 @@ func (s *watchShares) watch(input io.Reader, report io.ReadCloser, keeper io.Wri
 	safe := func() bool { return stopSuffices() || promotion.settled(c.DoubtUntil) }
 	leftovers := stopSuffices() && promotion.hasLeftovers()
 	last := safe() && !latest.Demoted && !leftovers
-	// The lease has time for one stop, so what could undo that is killed first. To find it may take too long, and so another follows.
+	// The lease has time for only one stop, so any process that could undo that stop is killed first. Finding them may take too long, so a
+	// second stop follows.
 	if leftovers {
 		promotion.doom().await(abortTime)
 	}
@@ -149,8 +151,9 @@ func (s *watchShares) watch(input io.Reader, report io.ReadCloser, keeper io.Wri
 	return nil
 }
 
-// tiePromotion has the end of the watch, or the watchdog's death, end the promotion, if there is a pids hook. To kill the database is not enough: it may be
-// restarted, and a promotion that went on would make it lead. What a success has left is spared once the watchdog's work is done.
+// tiePromotion has the promotion aborted when the watch ends or the watchdog dies, if there is a pids hook. Killing the database would not
+// be enough: it may be restarted, and a promotion that went on would make it lead. What a successful promotion has left running is spared
+// once the watchdog's work is done.
 func (db replica) tiePromotion(promoter int) (untie func(), err error) {
 	if db.Pids == "" {
 		return func() {}, nil
@@ -158,7 +161,8 @@ func (db replica) tiePromotion(promoter int) (untie func(), err error) {
 	return abortWithUs(promoter)
 }
 
-// armFuse has the kernel stand behind the watchdog, if there is a pids hook. Each order sets the fuse, and the last ends it.
+// armFuse has the kernel kill the database if the watchdog fails to, provided that there is a pids hook or a driver. Each order sets the
+// fuse, and the last ends it.
 func (db replica) armFuse(first order) (set func(order) error, end func(order), err error) {
 	if !db.hasPids() {
 		return func(order) error { return nil }, func(order) {}, nil
@@ -167,11 +171,11 @@ func (db replica) armFuse(first order) (set func(order) error, end func(order), 
 	if err != nil {
 		return nil, nil, err
 	}
-	// After a watchdog that runs has acted, and before the lease can end.
+	// The fuse is due after a watchdog that runs has acted, and before the lease can end.
 	set = func(o order) error { return f.set(o.Pids, o.StopAt.Add(db.StopTime/2)) }
 	end = func(last order) {
 		if !last.Dismissed && !last.Demoted {
-			f.blow() // To wait for the stop hook would be to have the timer kill us while we have work to do.
+			f.blow() // If we left this to the stop hook, the fuse's timer would kill us while we still had work to do.
 		}
 		f.discard()
 	}
@@ -211,9 +215,9 @@ func readOrders(lines *json.Decoder, input io.Reader, onDismissal func()) orders
 	return s
 }
 
-// follow returns the last order once that tells of a demotion, its time has come, or the orders have ended. They end
-// only with the keeper's process, which alone has the socket, and closes it only after we have. An order that the fuse cannot
-// follow is not followed at all, so the time of the one before comes.
+// follow obeys orders, and returns the last one once that tells of a demotion or a dismissal, its StopAt has come, or the input has ended.
+// The input ends only when the keeper's process does, since that alone has the socket, and closes it only after we have. An order for which
+// the fuse cannot be set is ignored, so the StopAt of the one before still applies.
 func (s orders) follow(latest order, due *alarm, setFuse func(order) error) (_ order, ended bool) {
 	defer s.enough()
 	for !latest.Dismissed && !latest.Demoted && client.Now() < latest.StopAt {
@@ -233,10 +237,11 @@ func (s orders) follow(latest order, due *alarm, setFuse func(order) error) (_ o
 	return latest, false
 }
 
-// relieved waits until the next demotion is due, and reports whether the database is somebody else's business again:
-// the keeper's, if that has thawed, or its successor's, if it has died. That has to take over the doubt, or it might exit
-// at once. But a successor knows nothing of our promotion's processes, and waits for them before it registers. Nor would it
-// run a stop that is to be final: it only demotes.
+// relieved waits until the next demotion is due, and reports whether somebody else now looks after the database. That is the keeper if it
+// has thawed, or the next `tenure hold` if the keeper has died. The next hold must first accept the doubt, or it might exit at once.
+//
+// We do not hand over in two cases. The next hold knows nothing of our promotion's processes, and waits for them before it registers. And
+// it only demotes, so it would not run a stop that is to be final.
 func (s orders) relieved(db replica, p *promotion, doubtUntil client.Instant) bool {
 	if s.dismissed.await(checkEvery) {
 		return true
@@ -244,7 +249,7 @@ func (s orders) relieved(db replica, p *promotion, doubtUntil client.Instant) bo
 	return s.ended.happened() && (p.over.happened() || p.succeeded()) && !(db.StopIsFinal && p.hookHasEnded()) && db.handOver(max(doubtUntil, p.deadline))
 }
 
-// A watchdog is the other end of a watch.
+// A watchdog is the keeper's end of a watch.
 type watchdog struct {
 	db     replica
 	socket *net.UnixConn
@@ -267,7 +272,7 @@ func (db replica) startWatchdog(process *watchdogProcess, node *client.Node, lea
 	stopAt := func() client.Instant { return client.Now().Add(lease.Remaining() - db.StopTime) }
 	dog.next = func() order {
 		will := node.Will()
-		will.Margin = 0 // The watchdog releases only when it has done what that is for.
+		will.Margin = 0 // The watchdog releases only once the database has stopped, so it need not wait for a margin.
 		return order{StopAt: stopAt(), Will: will, Pids: db.named.get()}
 	}
 	c.Database, c.order, c.Promoter, c.Brand = db, dog.next(), p.pid, p.brandValue
@@ -299,7 +304,7 @@ func onTheBeat(d time.Duration) time.Duration {
 
 func awaitFeeding() { time.Sleep(onTheBeat(feedEvery)) }
 
-// listen takes each byte from the watch for the next event.
+// listen reads the watch's two announcements, one byte each: that it is ready, and that it is stopping the database.
 func (w *watchdog) listen() {
 	defer close(w.exited)
 	defer w.socket.Close()
@@ -315,7 +320,7 @@ func (w *watchdog) listen() {
 // tell fails only if the watch is over. It waits only for a watchdog that is frozen, which is soon killed.
 func (w *watchdog) tell(message any) { _ = json.NewEncoder(w.socket).Encode(message) }
 
-// standGuard is for when the database has been demoted, and a promotion is still in doubt.
+// standGuard tells the watch that the database has been demoted, but that a promotion is still in doubt.
 func (w *watchdog) standGuard() {
 	o := w.next()
 	o.Demoted = true

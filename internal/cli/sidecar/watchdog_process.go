@@ -95,7 +95,8 @@ func (s *watchShares) setAlarm(at client.Instant) (_ *alarm, cancel func()) {
 	return a, func() { s.alarms.Delete(a) }
 }
 
-// followCerts keeps the last whole certificates, since the directory may be half replaced when they are needed. With none, that is read then.
+// followCerts keeps the last whole set of certificates in memory, since their directory may be half replaced just when they are needed. If
+// it has none, the directory is read at that time.
 func (s *watchShares) followCerts(keepers *certs.Copy) *tls.Config {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -111,7 +112,7 @@ func (s *watchShares) followCerts(keepers *certs.Copy) *tls.Config {
 	return s.certs.ClientConfig()
 }
 
-// A watchdogProcess is the other end of Watch. It is started for the first lease, and again if it has ended.
+// A watchdogProcess is the keepers' end of Watch. The process is started for the first lease, and again if it has ended.
 type watchdogProcess struct {
 	host Host
 	mark string
@@ -159,7 +160,7 @@ func (w *watchdogProcess) start() error {
 	}
 	exited := make(event)
 	w.control, w.exited = control, exited
-	// Silence is counted in our own rounds, since a deadline would also pass when it is we who have stood still.
+	// Silence is counted in our own rounds, since a deadline would also pass if we ourselves were frozen.
 	var silences atomic.Int32
 	enough := repeat(context.Background(), checkEvery, func(context.Context) {
 		if silences.Add(1) == maxSilences {

@@ -33,8 +33,9 @@ type Config struct {
 	// Positions means that canvasses go to the caller. Otherwise the Node bids zero by itself.
 	Positions  bool
 	Generation uint64
-	// A Berth turns the failsafe on, and needs a PeerAddress, at which other nodes reach this one. It is a random number in a file
-	// that the process has locked before New, and keeps locked until the Node has ended. No two Nodes may have it at once.
+	// A Berth turns the failsafe on, and needs a PeerAddress, at which other nodes reach this one. The berth is the node's identity as a
+	// sponsor: a random number, from a file that the process has locked before New, and keeps locked until the Node has ended. No two Nodes
+	// may have it at once.
 	Berth       uint64
 	PeerAddress string
 

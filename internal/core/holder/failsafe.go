@@ -79,7 +79,7 @@ func (n *Node) renewedFailsafe(now mono.Instant, op *Op) {
 	}
 }
 
-// stopPromising also ends the node's own leaning, since it is one of the sponsors of each of its leases.
+// stopPromising also keeps the node's own leases from lasting on promises, since the node is one of the sponsors of each.
 func (n *Node) stopPromising() {
 	if n.sponsor != nil {
 		n.sponsor.Withdraw()

@@ -3,8 +3,8 @@
 // The caller reports events to a Node, calls Flush, and carries out the Effects; package client
 // does so in a real process, and the simulator does so for many nodes in one thread.
 //
-// A Node only takes each event to the part that owns it, and orders a flush. A part knows those to its
-// right, and never the Node:
+// A Node only takes each event to the part that owns it, and runs the parts in order in Flush. Each part is a package below this one. It
+// imports only those to its right, and never the Node:
 //
 //	heartbeats  when to renew                    ─▶ calls, leases
 //	grants      acquire, accept and release      ─▶ calls, leases
@@ -54,7 +54,7 @@ type Node struct {
 	heartbeats *heartbeats.Sender
 	grants     *grants.Broker
 	candidacy  *candidacy.Candidate
-	sponsor    *failsafe.Sponsor // Both are nil without a berth.
+	sponsor    *failsafe.Sponsor // This and the next are nil without the failsafe.
 	sponsored  *failsafe.Holder
 
 	rng          *rand.Rand
@@ -107,8 +107,9 @@ func New(now mono.Instant, cfg Config, rng *rand.Rand) (*Node, error) {
 	return n, nil
 }
 
-// register asks for an incarnation, unless the node has had a new one since the revision. So if this process gives up or dies,
-// what it has sent cannot supersede the next. A name that has been used is refused at first, and the refusal has a revision.
+// register asks for an incarnation, on condition that the node's name has had no new one since the revision. So if this process gives up or
+// dies, what it has sent cannot supersede the next process. A name that has been used before is refused at first, and the refusal gives the
+// revision to ask with.
 func (n *Node) register(now mono.Instant, r *pb.RegisterRequest, revision uint64) {
 	r = proto.CloneOf(r)
 	r.IfNoneSince = &revision
@@ -132,7 +133,7 @@ func (n *Node) Incarnation() Incarnation { return n.calls.Incarnation() }
 // Stamp names the history that the node has been told of, for its next process. It may be empty, and must not be changed.
 func (n *Node) Stamp() []byte { return n.calls.Stamp() }
 
-// Revision is the newest that the node has been told of, by which it dates a request.
+// Revision is the newest that the node has been told of. A request gives it as its if_none_since.
 func (n *Node) Revision() uint64 { return n.calls.Revision() }
 
 // RenewsAt returns the address to which renewals go, which is empty if no session is sound.
@@ -261,7 +262,8 @@ func (n *Node) Submit(now mono.Instant, op *Op) {
 	}
 }
 
-// refusal says why a caller's Op is not taken up: it comes at or after a state, is wrong, or is one too many.
+// refusal says why a caller's Op is not taken up: the Node has reached the given state of closing, or the Op is invalid, or too many are
+// open.
 func (n *Node) refusal(now mono.Instant, op *Op, before state) error {
 	if n.state >= before {
 		return cmp.Or(n.err, ErrClosed)
@@ -278,8 +280,8 @@ func (n *Node) refusal(now mono.Instant, op *Op, before state) error {
 	return nil
 }
 
-// bypassesBook reports whether a call would win or end this node's leases without the Book's knowing. One that it
-// won would be released as an orphan, and those that it ended would still be acted on.
+// bypassesBook reports whether a call would win or end this node's leases without the knowledge of its leases.Book. A lease that it won
+// would be released as an orphan, and those that it ended would still be acted on.
 func (n *Node) bypassesBook(call *pb.Call) bool {
 	if call.GetAcquire() == nil && call.GetAccept() == nil && call.GetDeregister() == nil && call.GetReleaseMany() == nil {
 		return false
@@ -351,7 +353,7 @@ func (n *Node) Delivered(now mono.Instant, id SessionID, d *pb.Delivery) {
 }
 
 func (n *Node) answered(now mono.Instant, id SessionID, answer *pb.Answer) {
-	// A renewal counts for us only if it succeeds, so all that matters about one that is in doubt is why.
+	// A renewal counts only if it succeeds. So if its outcome is unknown, all that matters is the cause of that.
 	if r := answer.GetRefusal(); r.GetCause() != pb.Reason_REASON_UNSPECIFIED {
 		answer = proto.CloneOf(answer)
 		answer.GetRefusal().Reason = r.Cause

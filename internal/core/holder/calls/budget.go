@@ -17,9 +17,9 @@ const (
 
 // A retryBudget limits one class's copies after the first of each call, whether they are hedges or retries.
 //
-// A copy that turns out to have been needed is given back, so a failover costs nothing however many calls it
-// moves. One that was refused, lost or needless is not. Those can therefore be only a fraction of the calls that are
-// answered, and a cluster that is slow to answer is sent less instead of more.
+// A copy that turns out to have been needed is refunded, so a failover costs nothing however many calls it moves. A copy that was refused,
+// lost or needless is not. Such copies can therefore be only a fraction of the calls that are answered, and a cluster that is slow to
+// answer is sent less instead of more.
 type retryBudget struct {
 	balance float64 // Over the reserve.
 	agedAt  mono.Instant

@@ -4,8 +4,12 @@
 //	Start ──▶ (a gate, or the line of stands) ──▶ ready ──▶ a Stream ──▶ Answer ──▶ finished
 //	                                                ▲──── Hedge, CloseStream, a transient refusal
 //
-// It does not know what an answer means, nor which stream is best. A method that finishes an Op of the
-// node's own gives that Op back, for the caller to take to whichever part has its Purpose.
+// An Op is one request, and a Copy is one sending of it. A Stream is the account of one session, and owes the answers to the copies that
+// were sent on it. To hedge is to send another copy on another stream before the first has failed. A server that is behind asks for a gap,
+// which is a least time between a node's messages.
+//
+// The package does not know what an answer means, nor which stream is best. A method that finishes an Op of the node's own gives that Op
+// back, for the caller to take to whichever part has its Purpose.
 //
 // Every copy is made by copyFor, and only resend queues an Op for a second one, which then waits for the
 // retryBudget. Nothing here answers slowness with more calls: renewals merge (renewals.go), and reads and writes wait
@@ -40,7 +44,7 @@ const (
 // nothing but the field tells the three apart.
 type Incarnation uint64
 
-// A revision counts the commands that the cluster has applied.
+// A revision is the cluster's counter, which rises with each command that it applies.
 type revision uint64
 
 // Config is what a Table needs to know.
@@ -76,9 +80,9 @@ type Table struct {
 	seenRevision revision    // The highest in any answer.
 	stamp        []byte      // The latest, in any answer or from an earlier process.
 
-	mortal     queue[*Op] // In the order in which they will be given up.
-	callers    queue[*Op] // Likewise.
-	sheddable  queue[*Op] // Likewise.
+	mortal     queue[*Op] // The node's own calls that time out, in the order in which they will.
+	callers    queue[*Op] // Callers' calls, likewise.
+	sheddable  queue[*Op] // Those that may be shed, likewise.
 	immortal   []*Op
 	unfinished int // Apart from renewals, which never run out.
 
@@ -90,7 +94,7 @@ type Table struct {
 
 	writes writeWindow
 	stands queue[*Op] // Only the first is under way, so they apply in order.
-	kept   int        // How many more candidacies may be worth a digest.
+	kept   int        // How many more candidacies the cluster may have kept from an earlier process. See abbreviate.
 
 	ready     [classes]queue[*Op]
 	heldUntil [classes]mono.Instant // By a retry hint.
@@ -155,7 +159,7 @@ func (t *Table) Start(now mono.Instant, op *Op) {
 	switch {
 	case op.purpose.persistent():
 		t.immortal = append(t.immortal, op)
-	case op.Shed: // A server's own limit does not run while the call waits in a socket, or while the server does not.
+	case op.Shed: // The node keeps this limit itself: a server's does not run while the call waits in a socket, or while the server is frozen.
 		op.giveUpAt = now.Add(min(timing.Promise, t.cfg.CallerTimeout))
 		t.sheddable.push(op)
 	case op.purpose == ForCaller:
@@ -232,7 +236,7 @@ func (t *Table) Answer(now mono.Instant, c Copy, op *Op, answer *pb.Answer) Outc
 
 	op.turnedAway = refusal.GetReason() == pb.Reason_OVERLOADED
 	op.Unaccounted = op.Unaccounted || refusal.GetReason() == pb.Reason_OUTCOME_UNKNOWN
-	if op.turnedAway && op.class == Renewing { // One that was kept for longer than its hint has stayed away already.
+	if op.turnedAway && op.class == Renewing { // A renewal's hint counts from its sending, since the server may have kept it for that long already.
 		t.hold(c.Sent, op.class, refusal)
 	} else if op.turnedAway {
 		t.hold(now, op.class, refusal)
@@ -256,7 +260,7 @@ func (t *Table) Answer(now mono.Instant, c Copy, op *Op, answer *pb.Answer) Outc
 	return Final
 }
 
-// served takes an answer that is no reason to ask again, as news of how much may be sent.
+// served updates the retry budgets for an answer that is no reason to ask again.
 func (t *Table) served(now mono.Instant, op *Op) {
 	switch c := op.class; {
 	case op.purpose == ToProbe:
@@ -266,7 +270,7 @@ func (t *Table) served(now mono.Instant, op *Op) {
 		}
 	case !op.done:
 		t.budgets[c].answered(op.Copies)
-	case op.Answer != nil: // Two copies were served, so the one that was given back was not needed.
+	case op.Answer != nil: // Two copies were served, so the second was not needed after all, and must be paid for.
 		t.budgets[c].spend()
 	}
 }
@@ -294,7 +298,7 @@ func (t *Table) hold(now mono.Instant, c Class, refusal *pb.Refusal) {
 func (t *Table) Held(now mono.Instant, c Class) bool { return !t.alarm.Due(now, t.heldUntil[c]) }
 
 func (t *Table) retry(now mono.Instant, op *Op, refusal *pb.Refusal) {
-	// The first is usually a change of leader that is over already.
+	// The first OUTCOME_UNKNOWN usually means a change of leader that is over already, so only a later one holds the class back.
 	if refusal.Reason == pb.Reason_OUTCOME_UNKNOWN && op.refusal != nil {
 		t.hold(now, op.class, refusal)
 	}

@@ -9,11 +9,12 @@ import (
 	"tenure/internal/core/timing"
 )
 
-// Reads and writes leave only as the server's pb.Credit allows. What it cannot take is refused here, where that costs
-// it nothing.
+// Reads and writes leave only as the server's pb.Credit allows. What the server cannot take is refused here, in the node, which costs the
+// server nothing.
 
 const (
-	// A gap is for calls that would otherwise travel alone. This many are worth a message whenever they come.
+	// The server's gap is meant to gather calls that would otherwise travel alone. Once this many wait, they are sent without waiting for
+	// it.
 	fullBatch = 32
 	// Reads, or writes, of more than this together are bulk, and need a stream that carries no renewals. It is 2 ms at a gigabit.
 	bulkBytes = maxPackBytes
@@ -24,11 +25,12 @@ const (
 
 // A gate is where reads, or writes, wait for credit.
 type gate struct {
-	// Those that may be shed come last, so a flood of them leaves the others no queue.
+	// patient has the calls that may not be shed, and hasty those that may. The hasty pass last, so a flood of them does not delay the
+	// others.
 	patient, hasty queue[*Op]
 	waiting, open  load // The open ones have passed, and are unfinished.
-	// Nobody knows the size of an answer beforehand, so each is expected to be like the last ones. This is a moving mean, which one
-	// large value among small ones soon leaves.
+	// answerBytes is the expected size of an answer. Nobody knows that beforehand, so it is a moving mean of the last ones. One large value
+	// among small ones is soon forgotten.
 	answerBytes int
 	// Those that a server has turned away come back by a slow start: so many may be open, and each answer allows one more.
 	retries int
@@ -143,8 +145,9 @@ func (t *Table) admit(now mono.Instant, leaving bool) {
 	}
 }
 
-// gap is the server's, if it has asked for one. A starved server is slow to ask, and meanwhile its node sends pings and hedges on top
-// of all else. So writes that follow a late one, and would only wait behind it, share messages unasked. A read may yet be prompt.
+// gap returns the least time between two messages of reads and writes. That is the server's gap, if it has asked for one. But a starved
+// server is slow to ask, and meanwhile the node adds pings and hedges to its load. So the node keeps a gap of its own for writes that
+// follow a late write, since they would only wait behind it. It does not if a read is waiting, which may yet be answered promptly.
 func (t *Table) gap(now mono.Instant) time.Duration {
 	if t.gateOf(reading).waiting.calls == 0 && t.writes.late(now) {
 		return max(t.credit.Gap(), lateWrite)

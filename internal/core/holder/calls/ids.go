@@ -24,7 +24,7 @@ func (w *writeWindow) slide() {
 	}
 }
 
-// late is for a window that has slid.
+// late reports whether the oldest unfinished write is late. Call slide first.
 func (w *writeWindow) late(now mono.Instant) bool {
 	return w.numbered.len() > 0 && w.numbered.first().Copies > 0 && now.Sub(w.numbered.first().FirstSent) > lateWrite
 }

@@ -24,7 +24,7 @@ func (c Class) Lane() Lane {
 	return Data
 }
 
-// A ping is a call that goes all the way to the leader and waits for no disk, so that its delay is the way's: a renewal, or a probe.
+// A ping is a renewal or a probe. It goes all the way to the leader and waits for no disk, so its delay measures only the path there.
 func (op *Op) isPing() bool { return op.class == Renewing || op.purpose == ToProbe }
 
 // Ping returns the lane of a copy, and whether it is a ping.
@@ -38,8 +38,9 @@ func (s *Stream) OwesPing(l Lane) (since mono.Instant, owes bool) {
 	return s.pings[l][0], true
 }
 
-// Unvouched returns when the oldest unanswered call of a lane was sent that has neither a ping behind it, nor an answered call of its class.
-// It leaves out offers, which the leader holds on purpose. A ping for each would double the calls of a lost zone.
+// Unvouched returns when the oldest unanswered call of a lane was sent for which nothing vouches. A call is vouched for if a ping has been
+// sent after it, or a later call of its class has been answered. Offers are left out, since the leader holds them on purpose, and a ping
+// for each would double the calls of a lost zone.
 func (s *Stream) Unvouched(l Lane) (since mono.Instant, any bool) {
 	since = mono.Never
 	copies := s.copies.all()
@@ -59,7 +60,7 @@ func (s *Stream) Unvouched(l Lane) (since mono.Instant, any bool) {
 	return since, since != mono.Never
 }
 
-// Unvouch is for when the stream's calls have taken another way, of which the pings so far say nothing.
+// Unvouch forgets the pings so far. It is for when the stream's server has a new leader, about which they say nothing.
 func (s *Stream) Unvouch() { s.vouched = [classes]uint64{} }
 
 func (s *Stream) pinged(l Lane, c Copy, id uint64) {
@@ -91,7 +92,7 @@ func (t *Table) Probe(now mono.Instant, s *Stream, l Lane) {
 // Knock puts a message with no calls on a stream. No answer is owed for it.
 func (t *Table) Knock(s *Stream) { t.out.Sends = append(t.out.Sends, Send{s.session, &pb.Calls{}}) }
 
-// Afford takes the price of a ping or a dial out of turn from a retry budget, and reports whether there was enough.
+// Afford pays from a retry budget for an extra ping or dial, and reports whether there was enough.
 func (t *Table) Afford() bool {
 	b := &t.budgets[Renewing] // Renewals themselves are free.
 	if !b.allows() {

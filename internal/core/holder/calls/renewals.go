@@ -17,7 +17,7 @@ const (
 	// Only a heartbeat is then added to it, and only while it owes fewer renewals than this. With one, a lease would
 	// have to outlast two round trips.
 	maxLateRenewals = 2
-	// Two that left together would be no better than one, so another goes after this part of the ttl in any case.
+	// Two renewals that left together would be no better than one. So another is sent in any case once this fraction of the ttl has passed.
 	lateRenewalsPerTTL = 4
 )
 
@@ -37,7 +37,7 @@ func (t *Table) sendRenewals(now mono.Instant, s *Stream, p *parcel) {
 	waited := gapped || oldest.Started < now || now.Sub(oldest.Due) > prompt
 	if waited {
 		ops := q.all()
-		if gapped { // There is no second chance before this one is answered, so it stands for those that others owe too.
+		if gapped { // Nothing more is sent until this call is answered, so it also carries the renewals that other streams owe.
 			ops = t.renewalsFor(s, func(*Op) bool { return true })
 		}
 		t.sendMerged(now, s, p, ops)
@@ -51,9 +51,12 @@ func (t *Table) sendRenewals(now mono.Instant, s *Stream, p *parcel) {
 	}
 }
 
-// mayRenew lets no heartbeat wait out the server's gap. But a server that asks for one is late because of its queue, which has every
-// node's renewals. A second from each would double the wait, and beyond timing.CallTimeout all of them are refused, and none served.
-// Yet one that has been owed for half of the ttl may have been lost between servers, and a short lease cannot wait for its refusal.
+// mayRenew reports whether the renewals that wait may be sent on a stream now. A heartbeat never waits for the server's gap.
+//
+// If the stream is late with a renewal, a second usually follows it. But a server that asks for a gap is late because of its queue, which
+// has every node's renewals. A second from each would double the wait, and beyond timing.CallTimeout all would be refused. So such a server
+// is sent a second only after half of the ttl, since the first may have been lost between servers, and a short lease cannot wait for its
+// refusal.
 func (t *Table) mayRenew(now mono.Instant, s *Stream) bool {
 	heartbeatWaits := slices.ContainsFunc(t.ready[Renewing].all(), func(op *Op) bool { return len(op.tokens()) == 0 })
 	if since, owes := s.OwesPing(Leases); owes && now.Sub(since) > prompt {
@@ -66,9 +69,10 @@ func (t *Table) mayRenew(now mono.Instant, s *Stream) bool {
 	return heartbeatWaits || t.alarm.Due(now, t.renewedAt.Add(s.credit.Gap()))
 }
 
-// Renew puts on a stream at once, in one call, the unfinished renewals that others owe, and those that are new. It reports
-// whether there was any. A heartbeat that is waiting for a stream goes on waiting: only its first answer counts, so a later copy would be wasted.
-// Tokens do not, since they might next leave when this call had been answered, and their leases would have to outlast both.
+// Renew puts on a stream at once, in one call, the unfinished renewals that other streams owe, and those that are new. It reports whether
+// there was any. A heartbeat that is waiting for a stream goes on waiting: only its first answer counts, so a later copy would be wasted.
+// Waiting renewals that name tokens are sent. Otherwise they might leave only when this call had been answered, and their leases would have
+// to outlast both round trips.
 func (t *Table) Renew(now mono.Instant, s *Stream) (sent bool) {
 	ops := t.renewalsFor(s, func(op *Op) bool { return op.on != 0 || op.Started == now || op.Copies == 0 && len(op.tokens()) > 0 })
 	t.sendMerged(now, s, &parcel{}, ops)

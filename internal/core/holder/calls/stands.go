@@ -5,8 +5,9 @@ import pb "tenure/api/tenure/v1"
 // Kept takes the number of candidacies that the cluster has kept for the node.
 func (t *Table) Kept(count int) { t.kept = count }
 
-// abbreviate takes the first Stand, as it is about to leave. It is sent as a digest, if the cluster may have kept so many. That is
-// also of the Stands that wait behind it, such as the other parts of a long list, and those then go empty.
+// abbreviate is called as the first Stand is about to leave. A restarted node usually stands for the same shards as before, and the cluster
+// may have kept those. So the Stand is sent as a digest of its shards, if the cluster has kept that many. The digest also covers the Stands
+// that wait behind it, such as the other parts of a long list, and those are then sent empty.
 func (t *Table) abbreviate() {
 	var digest pb.CandidacyDigest
 	for i, op := range t.stands.all() {
@@ -24,7 +25,7 @@ func (t *Table) abbreviate() {
 	}
 }
 
-// nameShards takes an Op whose brief form has been refused.
+// nameShards makes an Op name its shards in full, once its brief form has been refused.
 func (t *Table) nameShards(op *Op) {
 	if op.purpose == ToStand {
 		t.spellOut()

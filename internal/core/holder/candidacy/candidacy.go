@@ -1,5 +1,9 @@
 // Package candidacy keeps which shards a node stands for. It answers canvasses with bids, and gathers
 // the invitations that are worth accepting. Notices may be late or repeated.
+//
+// A canvass is the leader's request for the positions of some replicas. A reading is what the application finds out about one replica, and
+// a bid gives that to the leader. An invitation says that the node has been chosen. To save a round trip, the leader may send a roster
+// instead of a canvass. The node answers that with an offer, which is both its bids and an accept (rosters.go).
 package candidacy
 
 import (
@@ -79,7 +83,7 @@ type canvass struct {
 	again    bool // Another must follow that one.
 
 	goal   goal
-	chased time.Duration // For so long the replica has been short of that. It has said so.
+	chased time.Duration // For how long the replica has been short of the goal. The node has told the leader so.
 
 	roster *roster // The answer is for an offer, and not for a bid.
 	place  int
@@ -97,10 +101,11 @@ type Reading struct {
 	Down      bool // With Failed: it is known to have broken, and is not merely slow, restarting or stopped by its demotion.
 	Following bool // It does not lead at present.
 
-	OwnsQuorum bool // No quorum but the node's own would be true.
+	OwnsQuorum bool // The node sets the database's quorum itself, so no other would be true.
 }
 
-// Unread reports whether a holder that ends with this reading may have writes, of which it could tell later, that no other replica has.
+// Unread reports whether this reading failed although the replica is not known to be broken. If it is a holder's last, that replica may
+// have writes that no other has, and may be able to tell of them later.
 func (r Reading) Unread() bool { return r.Failed && !r.Down }
 
 // A change is a Stand, and the entries of fit that it has replaced or removed.
@@ -331,7 +336,7 @@ func (c *Candidate) Answer(shard string, r Reading) {
 	}
 }
 
-// bid answers a question by name. A node that keeps no position says so by leaving out the date.
+// bid answers a canvass of one shard, by its name. A node that keeps no position says so by leaving out canvassed_at.
 func (c *Candidate) bid(shard string, asked canvass, r Reading) {
 	switch fit, stands := c.fit[shard]; {
 	case r.Failed, !asked.held && (!stands || r.None && !fit):

@@ -26,7 +26,7 @@ func (r Reading) shortOf(g goal) bool {
 	return r.Position < g.position
 }
 
-// chase takes a reading, and has the replica read again if it is short of the question's goal.
+// chase has a replica read again if it is short of the goal that the canvass named, and reports whether it has.
 func (c *Candidate) chase(shard string, asked canvass, r Reading) (again bool) {
 	if r.Failed || r.None || !r.shortOf(asked.goal) || !c.Fit(shard) || asked.chased >= chaseFor {
 		return false

@@ -9,12 +9,13 @@ import (
 	"tenure/internal/core/mono"
 )
 
-// A roster is a canvass whose plain answers go in an offer, which is also an accept. Whatever is not plain is answered by name.
+// A roster is a canvass of many shards that is answered by an offer. The offer has the positions, and also accepts whichever shards they
+// win. It can carry only ordinary readings, all of one kind. Any other, such as one that failed or is unsure, goes in a bid.
 
 const (
 	// A reading waits this long for the rest of its roster.
 	offerGather = 5 * bidGather
-	// The leader sends a roster again if it has had no answer. So many are remembered.
+	// The leader sends a roster again if it has had no answer. The ids of this many rosters are remembered, to tell repeats.
 	maxSeen = 8
 )
 
@@ -37,7 +38,7 @@ type placedReading struct {
 	Reading
 }
 
-// AcceptBy completes a Candidate.
+// AcceptBy sets the Acceptor, which a Candidate needs before its first roster.
 func (c *Candidate) AcceptBy(a Acceptor) { c.acceptor = a }
 
 // Listed takes a notice's roster, if it has one.

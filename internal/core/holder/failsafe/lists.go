@@ -9,7 +9,8 @@ import (
 	"tenure/internal/core/mono"
 )
 
-// A Holder has the sponsors of a node's leases. It learns of a lease when the leader says that its list is out of date.
+// A Holder has the sponsors of a node's leases. It first learns of a lease when the leader says that the lease's list of sponsors is out of
+// date.
 type Holder struct {
 	cfg   Config
 	alarm *mono.Alarm
@@ -22,7 +23,7 @@ type Holder struct {
 	byToken  map[leases.Token]*lease
 	sponsors []*sponsor // Of those leases.
 	byBerth  map[berth]*sponsor
-	outdated bool // Some lease may be.
+	outdated bool // Some lease's list may be out of date.
 	calling  bool
 
 	asks   []ask // The recent ones, oldest first.
@@ -34,19 +35,20 @@ type lease struct {
 	leases.Lease
 	sponsors []*sponsor
 	listedAt uint64
-	outdated bool // It is to be named in a call, until it has a later list.
-	changing bool // It has been, so the log may have another list than this.
+	outdated bool // We are to ask for a new list, again and again until one comes.
+	changing bool // We have asked, so the log may have another list than this. No promise counts meanwhile.
 
 	revision uint64 // The highest at which the log is known to have let it be renewed.
-	withheld bool   // By the last answer.
+	withheld bool   // The last answer did not renew it.
 	// What its time is counted from, by renewals and by promises.
 	renewedFrom, promisedFrom mono.Instant
 }
 
-// leans reports whether the lease has time that rests on its present sponsors. With others the log could end it sooner.
+// leans reports whether the lease has time that rests on its present sponsors' promises. Its list must not change then, since with other
+// sponsors the cluster could end it sooner.
 func (l *lease) leans() bool { return l.promisedFrom > l.renewedFrom }
 
-// A berth names a sponsor.
+// A berth identifies a sponsor, across restarts of its process.
 type berth struct {
 	node   string
 	number uint64
@@ -88,7 +90,8 @@ func (h *Holder) Sponsors(token leases.Token) (nodes []string) {
 	return nodes
 }
 
-// Outdated takes the leader's notice, which may be nil. The call waits for the next renewal, which shows that the cluster is serving.
+// Outdated takes the leader's notice of lists that are out of date, which may be nil. New lists are asked for after the next renewal, which
+// shows that the cluster is serving.
 func (h *Holder) Outdated(now mono.Instant, notice *pb.Outdated) {
 	for _, token := range notice.GetTokens() {
 		held, found := h.book.Find(leases.Token(token))
@@ -115,7 +118,7 @@ func (h *Holder) Renewed(now mono.Instant, op *calls.Op) {
 		}
 	}
 	renew := func(l *lease) {
-		if l != nil && !refused[l] { // A leader that is not in office gives no revision.
+		if l != nil && !refused[l] { // A leader that is not in office gives no revision, which is why the highest is kept.
 			l.revision, l.renewedFrom, l.withheld = max(l.revision, op.Answer.Revision), max(l.renewedFrom, op.Sent), false
 		}
 	}
@@ -132,7 +135,7 @@ func (h *Holder) Renewed(now mono.Instant, op *calls.Op) {
 	}
 }
 
-// call is line 2.
+// call asks the cluster for new lists of sponsors, for the leases whose lists are out of date. It leaves out any that leans on promises.
 func (h *Holder) call(now mono.Instant) {
 	h.dropEnded()
 	h.outdated = false

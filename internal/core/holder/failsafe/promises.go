@@ -23,8 +23,9 @@ func (h *Holder) usable() time.Duration { return mono.AtMost(h.cfg.TTL) - h.cfg.
 // patience is how long a lease goes without a renewal before its sponsors are asked.
 func (h *Holder) patience() time.Duration { return h.usable() / 2 }
 
-// Tick is line 4. The ask has the lowest revision of the leases that are overdue, so that its promises count for them all.
-// One that has been withheld is left out, since it may have been revoked, and its revision would then have every ask refused.
+// Tick asks for promises from the sponsors of the leases whose renewals are overdue. The ask has the lowest revision of those leases, so
+// that its promises count for them all. A lease whose renewal has been withheld is left out: it may have been revoked, and its revision
+// would then have every ask refused.
 func (h *Holder) Tick(now mono.Instant) {
 	if !h.alarm.Due(now, h.lookAt) {
 		return
@@ -91,7 +92,8 @@ func (h *Holder) Promised(now mono.Instant, p *pb.Promise) {
 	}
 }
 
-// backedFrom is line 6: the earliest of the asks that the lease's sponsors last granted, if all of them count.
+// backedFrom returns the instant from which promises let the lease be counted. That is the earliest of the asks that its sponsors last
+// granted. It is longAgo unless every sponsor's promise counts for this lease.
 func (l *lease) backedFrom() mono.Instant {
 	if l.changing {
 		return longAgo

@@ -12,7 +12,7 @@ import (
 // maxHolders is as many as a cluster has nodes. No further one is promised anything.
 const maxHolders = 1 << 17
 
-// A Sponsor answers for all that has been promised on its berth.
+// A Sponsor makes and retracts a node's promises. It also answers for those of earlier processes that had the same berth.
 type Sponsor struct {
 	cfg   Config
 	alarm *mono.Alarm
@@ -20,7 +20,7 @@ type Sponsor struct {
 
 	tookBerth mono.Instant     // An earlier process may have promised anybody until then.
 	holders   map[uint64]given // By incarnation.
-	floor     uint64           // The highest fence of those that have been forgotten.
+	floor     uint64           // The highest fence of the holders that have been forgotten. It applies to all.
 	tidiedAt  mono.Instant
 	withdrawn bool
 
@@ -39,7 +39,7 @@ func NewSponsor(now mono.Instant, cfg Config, alarm *mono.Alarm, table *calls.Ta
 	return &Sponsor{cfg: cfg, alarm: alarm, calls: table, tookBerth: now, holders: map[uint64]given{}, tidiedAt: now, sendAt: now}
 }
 
-// Asked is line 5. It returns nil for a refusal.
+// Asked answers a holder's ask with a promise, or with nil for a refusal. It refuses an ask whose revision is below the holder's fence.
 func (s *Sponsor) Asked(now mono.Instant, ask *pb.Ask) *pb.Promise {
 	g, known := s.holders[ask.GetIncarnation()]
 	switch registered := uint64(s.calls.Incarnation()); {
@@ -58,7 +58,8 @@ func (s *Sponsor) Asked(now mono.Instant, ask *pb.Ask) *pb.Promise {
 // Withdraw ends the promises for good.
 func (s *Sponsor) Withdraw() { s.withdrawn = true }
 
-// GiveUp takes a roster, which may be nil, and raises the fences (line 8).
+// GiveUp takes the leader's list of holders to retract for, which may be nil. It raises the fence of each, so that its asks are refused
+// from now on. Tick then tells the leader how old the last promise to each is.
 func (s *Sponsor) GiveUp(now mono.Instant, roster *pb.Rounds) {
 	for i := range min(len(roster.GetHolders()), len(roster.GetRounds())) {
 		holder := roster.Holders[i]
@@ -74,7 +75,8 @@ func (s *Sponsor) GiveUp(now mono.Instant, roster *pb.Rounds) {
 	}
 }
 
-// Tick sends the retractions. A lost zone's rosters come in many pieces, so after one call the next waits for a heartbeat's interval.
+// Tick sends the retractions. When a zone is lost the leader asks for them in many pieces, so after one call the next waits for a
+// heartbeat's interval.
 func (s *Sponsor) Tick(now mono.Instant) {
 	if len(s.unsent) == 0 || !s.alarm.Due(now, s.sendAt) {
 		return
@@ -95,8 +97,8 @@ func (s *Sponsor) Tick(now mono.Instant) {
 	s.sendAt = now.Add(s.cfg.HeartbeatInterval)
 }
 
-// Tidy forgets the holders whose promises have long run out. It is for when the cluster is serving: the floor would
-// refuse a holder that was last renewed before some other was given up.
+// Tidy forgets the holders whose promises have long run out. Call it only while the cluster is serving. It raises the floor, which in an
+// outage would refuse a holder that was last renewed before some other was given up.
 func (s *Sponsor) Tidy(now mono.Instant) {
 	longest := mono.AtLeast(pb.MaxTTL)
 	if now.Sub(s.tidiedAt) < longest {

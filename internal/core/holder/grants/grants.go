@@ -40,7 +40,8 @@ type Broker struct {
 	releasing   releasing
 	accepting   bool
 	lastRequest uint64
-	// A shard may have been granted that is in no Book, or may yet be. Heartbeats find those, but only for as long as the node runs.
+	// strays means that the node may have been granted a shard that is not in the Book, or may yet be. Heartbeats find such leases, but
+	// only for as long as the node runs.
 	strays bool
 }
 
@@ -55,7 +56,7 @@ type acquisition struct {
 
 func (a *acquisition) wanted() bool { return a.invited || len(a.waiters) > 0 }
 
-// doubt notes that if the waiters fail, it may not be without effect.
+// doubt notes that a call for the shard may have taken effect, so that the waiters are told so if they fail.
 func (a *acquisition) doubt() {
 	for _, w := range a.waiters {
 		w.Unaccounted = true
@@ -360,8 +361,8 @@ func (b *Broker) Unconfirmed() int {
 	return len(b.releases)
 }
 
-// ReleaseStrays is the last call of a node that may have any. Only the end of its incarnation keeps an acquire that is still on its way
-// from being granted. That releases revoked leases too, so nobody may be acting under one.
+// ReleaseStrays deregisters a closing node that may have leases of which it does not know. Only the end of its incarnation keeps an acquire
+// that is still on its way from being granted. That releases revoked leases too, so nobody may be acting under one.
 func (b *Broker) ReleaseStrays(now mono.Instant) {
 	if b.strays {
 		b.calls.Start(now, calls.NewOp(calls.ToDeregister, pb.CallOf(&pb.DeregisterRequest{

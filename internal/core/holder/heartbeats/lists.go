@@ -10,10 +10,10 @@ import (
 	"tenure/internal/core/mono"
 )
 
-// A node whose heartbeats keep all of its leases names tokens for three reasons: to resume those that have lapsed or were withheld,
-// to renew them while the leader will not keep them all, and to find out why the cluster's tokens are not the same as
-// its own. A list costs the leader a step for each lease, so a node has only one open at a time, and a slow
-// leader is sent fewer. Lists that stand in for heartbeats may be two, as those may.
+// A node whose heartbeats keep all of its leases names tokens for three reasons: to resume those that have lapsed or were withheld, to
+// renew them while the leader will not keep them all, and to find out why the cluster's tokens are not the same as its own. A list costs
+// the leader a step for each lease, so a node has only one open at a time, and a slow leader is sent fewer. The exception is lists that
+// renew in place of heartbeats. Like heartbeats, two of those may be open.
 
 // listUnkept sends a list beside a heartbeat that will probably keep nothing. To wait for that answer would cost the leases a second
 // round trip.
@@ -108,8 +108,8 @@ func (c *comparison) add(sent mono.Instant, difference uint64) {
 	}
 }
 
-// unexplained reports whether a list is called for. The second case is for a node that is never at rest, and for an
-// orphan that the last list left to a search which then failed.
+// unexplained reports whether a difference between the sums calls for a list. Its second case covers a node whose leases keep changing, and
+// an orphan that the last list skipped because its shard was being acquired, if that then failed.
 func (c *comparison) unexplained(ttl time.Duration) bool {
 	return c.difference != 0 && (c.repeated && c.difference != c.settled || c.at.Sub(c.settledAt) > ttl)
 }

@@ -9,7 +9,7 @@ type Change uint8
 const (
 	Granted  Change = iota + 1
 	Renewed         // The deadline has moved on, or is no longer Shared.
-	Yield           // The coordinator wants it released.
+	Yield           // The leader wants it released.
 	Lapsed          // Only the margin is left. Renewals go on.
 	Resumed         // A renewal succeeded after all, so nobody else has held the shard meanwhile.
 	Released        // A release is about to be sent.

@@ -9,11 +9,11 @@ import (
 // A node whose answers come too late cannot lead, and yet its heartbeats may be arriving and keeping its leases. Only the
 // leader can tell that from an outage, so the node says that it is late, and the leader decides. None of this bears on safety.
 
-// A node is late until it has gone this long without a lapse, so that one which lapses again and again never ceases to be.
-// It is a third of the leader's patience, which the end of an outage must not use up.
+// A node counts as late until it has gone this long without a lapse, so one that lapses again and again stays late. This is a third of the
+// time after which the leader revokes a late node's leases, since the end of an outage must not cause that.
 const lateFor = time.Second
 
-// lateness follows a lease that every answered heartbeat renews, whether or not the node has one.
+// lateness follows an imaginary lease that every answered heartbeat renews, so that a node with no lease knows that it is late too.
 type lateness struct {
 	lapsesAt  mono.Instant
 	askedAt   mono.Instant // When the last heartbeat was made.

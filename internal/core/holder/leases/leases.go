@@ -12,7 +12,11 @@
 //  4. No answer counts for a token that it withholds: not if the request named it ([Book.Renewed]), not by way of
 //     the shared deadline ([Book.keep]), and not if its grant is still on its way ([Book.deadlineOfGrant]).
 //
-// Package failsafe may extend a lease too ([Book.Promised]), and answers for that.
+// Package failsafe may extend a lease too ([Book.Promised]), and its comment says why that is safe.
+//
+// A heartbeat can renew in two ways. It may name tokens, or it may ask to keep all of the node's leases and name none. The leases that such
+// heartbeats keep are shared: they have one deadline, so an answer costs the same however many they are. An answer withholds a token if it
+// renews others but not that one, as when that lease is being revoked.
 //
 // The Book relies on the rest of the holder for two facts: that it is given each answer with its own call,
 // and times no later than that call's copies left; and that the node's leases are released only by the
@@ -54,7 +58,7 @@ type Terms struct {
 	RenewPhase    func(shard string) time.Duration
 }
 
-// A Book has the tokens that a node renews, and those that it must never use again.
+// A Book is a node's account of its leases. It has the tokens that the node renews, and those that it must never use again.
 //
 // byToken, byShard and schedule have the same leases. None of them has a token that was surrendered.
 // Each of those leases is shared or else is in alone.
@@ -70,8 +74,8 @@ type Book struct {
 	kept      mono.Instant // The deadline of the shared leases. It never moves backwards.
 	keptSince mono.Instant // From this answer on, kept has never run out.
 	partialAt mono.Instant // When an answer last kept leases and withheld some token.
-	shared    int          // How many there are.
-	alone     []*lease     // The others, and some that have been forgotten.
+	shared    int          // How many leases are shared.
+	alone     []*lease     // The leases that are not, and some that have been forgotten.
 	nextLapse mono.Instant // None of those lapses before this.
 	used      uint32       // See TakeUsed.
 	lateness  lateness
@@ -299,9 +303,9 @@ func (b *Book) keep(now, until mono.Instant, withheld map[Token]bool) {
 	})
 }
 
-// share gives a lease the shared deadline, if that is no worse and the lease still has time. No leader can have begun
-// to expire such a lease. So each heartbeat that has been answered either found it live and kept it, or came before
-// its grant, from which the leader counts, or has withheld it.
+// share gives a lease the shared deadline, if that is no earlier than its own and the lease still has time. This is safe because no leader
+// can have begun to expire such a lease. So each heartbeat that has been answered did one of three things. It found the lease live and kept
+// it. Or it came before the grant, from which the leader counts anyway. Or it withheld the lease, which the callers of share check.
 func (b *Book) share(now mono.Instant, l *lease) {
 	if now < b.stopAt(l.deadline) && l.deadline <= b.kept {
 		l.shared = true
@@ -315,7 +319,7 @@ func (b *Book) unshare(l *lease) {
 	b.shared--
 }
 
-// setApart takes a shared lease that has not lapsed.
+// setApart gives a shared lease a deadline of its own. The lease must not have lapsed.
 func (b *Book) setApart(l *lease) {
 	b.unshare(l)
 	b.alone = append(b.alone, l)
@@ -431,7 +435,7 @@ func (b *Book) ReleaseEnded(l Lease, dead bool) {
 	}
 }
 
-// Yield passes on that the coordinator wants a token released. It takes nothing away.
+// Yield passes on that the leader wants a token released. It takes nothing away.
 func (b *Book) Yield(now mono.Instant, token Token) {
 	if l := b.byToken[token]; l != nil && !l.yielding {
 		l.yielding = true

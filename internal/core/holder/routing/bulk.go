@@ -33,8 +33,8 @@ func (r *Router) weigh(now mono.Instant) {
 
 func (s *session) laden() bool { return s != nil && s.stream.Laden }
 
-// cloggedAt is when a laden session has been outdone for too long. Its pings always lose, since they wait behind its values.
-// The narrow link may be the node's own, where no move helps, so after one the calls stay for as long as any may take.
+// cloggedAt is when a laden session has been beaten for too long, and its calls should move. Being beaten is not enough, since its pings
+// always wait behind its values. The narrow link may be the node's own, where no move helps. So after one move the calls stay for deadCall.
 func (r *Router) cloggedAt(s *session) mono.Instant {
 	if !s.laden() || s.idle() || !s.ways[calls.Data].beaten {
 		return mono.Never

@@ -10,15 +10,16 @@ import (
 )
 
 const (
-	// The fixed part of a limit is drawn from this range. Two of them pass before a write leaves a dead server.
+	// A Router's patience, the fixed part of each limit, is drawn from this range. Two limits pass before a write leaves a dead server.
 	minPatience, maxPatience = 35 * time.Millisecond, 50 * time.Millisecond
-	// It is this much instead for a session that has yet to be dialed, which must outlast two elections: the whole fleet would
-	// dial at once. That leaves more than half of the promised 2 s for a third server.
+	// dialPatience takes the place of that before another server is dialed. It must outlast two elections, or the whole fleet would dial at
+	// once. It still leaves more than half of the promised 2 s for a third server.
 	dialPatience = 600 * time.Millisecond
 
 	// An average follows about this much of the past, or the last eight answers. None counts for more than maxSample, so an outage is soon forgotten.
 	memory, maxSample = 2 * time.Second, 400 * time.Millisecond
-	// A node that runs this late was paused. A quota's slices are shorter, and are part of every round trip.
+	// A node that runs this much later than it meant to was paused. The pauses of a CPU quota are shorter, and count as part of every round
+	// trip.
 	ownPause = 250 * time.Millisecond
 
 	// A server answers within 2 s. After that TCP is backing off, and a new connection is quicker.
@@ -31,7 +32,8 @@ const (
 
 var errSilent = errors.New("it does not answer")
 
-// An estimate follows how long answers take. Slowness that lasts is believed after two, so that it is not taken for a fault.
+// An estimate follows how long answers take. After two slow answers in a row it expects slow ones, so that lasting slowness is not taken
+// for a fault.
 type estimate struct {
 	average, last, beforeLast time.Duration
 	at                        mono.Instant // Of the last answer.
@@ -55,14 +57,14 @@ func (e *estimate) usual() time.Duration  { return max(e.average, e.lately()) }
 type way struct {
 	pings, work estimate     // Work is any other call, which may wait for a disk.
 	proven      mono.Instant // When the latest of the answered pings was sent.
-	checkedAt   mono.Instant // When late work last drew a ping...
+	checkedAt   mono.Instant // When late work last caused a ping here...
 	hedgedAt    mono.Instant // ...and when another session's late ping did.
 
-	beaten  bool     // By some other session's.
-	movedTo *session // While it is: where the calls that it owes have been sent again.
+	beaten  bool     // It is late by the measure of some other session. See beatenAt.
+	movedTo *session // While it is beaten: where the calls that it owes have been sent again.
 }
 
-// usual is what a ping should take, by the last ones or by the server's own word.
+// usual is what a ping should take, by the last ones or by the gap that the server asks for.
 func (s *session) usual(l calls.Lane) time.Duration {
 	return max(s.ways[l].pings.usual(), s.stream.Credit().Gap())
 }
@@ -84,12 +86,13 @@ func (s *session) asked(l calls.Lane) (since mono.Instant, owes bool) {
 	return s.stream.OwesPing(calls.Leases)
 }
 
-// limit is the rule: what should take so long is late after twice that, and a moment.
+// limit returns how long an answer may take before it is late: twice what is expected, plus the Router's patience.
 func (r *Router) limit(expected time.Duration) time.Duration { return r.patience + 2*expected }
 
-// Each of the following is when something will befall a session, unless it answers first.
+// Each of the following functions returns the time at which something is done about a session, unless it answers first.
 
-// checkAt is when late work draws a ping after it. The work itself is not sent again, since a disk or a busy leader would hold up both copies.
+// checkAt is when a ping is sent after a call that is late. The call itself is not sent again, since a slow disk or a busy leader would
+// hold up both copies.
 func (r *Router) checkAt(s *session, l calls.Lane) mono.Instant {
 	w := &s.ways[l]
 	since, waits := s.stream.Unvouched(l)
@@ -100,13 +103,14 @@ func (r *Router) checkAt(s *session, l calls.Lane) mono.Instant {
 	return max(s.retryAt, since.Add(r.limit(max(w.work.usual(), s.delay(since, calls.Leases), 2*w.checkedAt.Sub(owed)))))
 }
 
-// hedgeAt is when a late ping is sent by another session too. One that was slow may have recovered, but one that owes a ping has been asked already.
+// hedgeAt is when a ping that is late on s is sent by the other session too. That is done even if the other has been slow, since it may
+// have recovered, but not if it owes a ping already.
 func (r *Router) hedgeAt(s, other *session, l calls.Lane) mono.Instant {
 	since, owes := s.stream.OwesPing(l)
 	if _, asked := other.asked(calls.Data); !owes || asked || s.ways[l].beaten || !other.usable() || other.ways[l].proven >= since {
 		return mono.Never
 	}
-	if since == s.ways[l].hedgedAt && s != r.carrier[l] { // Or the two would take turns for as long as both were slow.
+	if since == s.ways[l].hedgedAt && s != r.carrier[l] { // A hedge is not hedged in its turn, or the two would take turns for as long as both were slow.
 		return mono.Never
 	}
 	expected := min(s.ways[l].pings.usual(), other.ways[l].pings.usual())
@@ -128,9 +132,9 @@ func (r *Router) beatenAt(now mono.Instant, s, other *session, l calls.Lane) mon
 	switch {
 	case !s.sound:
 		return now
-	case l == calls.Data && r.leads(other) && other.stream.Credit().Gap() > 0: // It is short of CPU as it is.
+	case l == calls.Data && r.leads(other) && other.stream.Credit().Gap() > 0: // The other is the leader, which is short of CPU already.
 		return mono.Never
-	case s.usual(l) > limit && max(other.ways[calls.Leases].pings.at, other.ways[calls.Data].pings.at) >= r.termBegan: // Or it may have died with the last leader.
+	case s.usual(l) > limit && max(other.ways[calls.Leases].pings.at, other.ways[calls.Data].pings.at) >= r.termBegan: // The other must have answered in this term, or it may have died with the last leader.
 		return now
 	}
 	if since, owes := s.stream.OwesPing(l); owes && other.ways[l].proven >= since {
@@ -148,8 +152,8 @@ func (r *Router) overdueAt(since mono.Instant, l calls.Lane) mono.Instant {
 	return max(since, r.thawedAt).Add(dialPatience + 2*slowest)
 }
 
-// silentAt is when a session ceases to be counted on. Leases with two fifths of their time left cannot wait that long,
-// though the session may be answering all else.
+// silentAt is when a session ceases to be sound, which is when a ping on it is overdue. If the leases have only two fifths of their time
+// left, a late renewal is enough, even if the session answers all else.
 func (r *Router) silentAt(s *session) mono.Instant {
 	at := mono.Never
 	for l := range calls.Lanes {
@@ -163,7 +167,8 @@ func (r *Router) silentAt(s *session) mono.Instant {
 	return at
 }
 
-// deadAt is when a session is hung up. A starved server is late even to ask for a gap, and has no time for a handshake, so another's word counts too.
+// deadAt is when a silent session is hung up. It is given longer if any server asks for a gap: a starved server is late even to ask for one
+// itself, and has no time for a new handshake.
 func (r *Router) deadAt(s *session) mono.Instant {
 	switch {
 	case s.view == nil:
@@ -199,8 +204,8 @@ func (r *Router) widestGap() (gap time.Duration) {
 	return gap
 }
 
-// beginTerm has no session start behind the best, since the last leader's links may have been to blame. It makes none seem
-// slower than it was, or a dead one would be waited for many times as long.
+// beginTerm lowers the estimates of beaten sessions to those of the carriers, since the last leader's links may have been to blame. It
+// raises no estimate, or a dead session would be waited for many times as long.
 func (r *Router) beginTerm(now mono.Instant) {
 	r.termBegan = now
 	for _, s := range r.open {
@@ -212,12 +217,12 @@ func (r *Router) beginTerm(now mono.Instant) {
 	}
 }
 
-// reroute is for when a session's server has a new leader, and has relayed all that it owes afresh. That is judged as if it had just been sent,
-// and its wait for the election is kept out of the session's estimates.
+// reroute is called when a session's server has a new leader, and has relayed all the unanswered calls to it afresh. They are judged as if
+// they had just been sent, and their wait for the election is kept out of the session's estimates.
 func (s *session) reroute(now mono.Instant) {
 	s.reroutedAt = now
 	s.stream.Unvouch()
-	s.ways[calls.Data].pings = s.ways[calls.Leases].pings // Probes are drawn by trouble, so the last ones tell of the last leader's.
+	s.ways[calls.Data].pings = s.ways[calls.Leases].pings // Probes are sent mostly in times of trouble, so the last ones measured the trouble with the last leader.
 	for l := range s.ways {
 		s.ways[l].work = estimate{}
 	}
@@ -236,7 +241,7 @@ func (r *Router) learn(now mono.Instant, s *session, c calls.Copy, refusal *pb.R
 	l, ping := c.Ping()
 	reason := refusal.GetReason()
 	unled := reason == pb.Reason_NOT_LEADER || reason == pb.Reason_NO_QUORUM
-	if ping && l == calls.Leases && reason.Transient() { // A renewal that was kept for longer than its hint has stayed away already.
+	if ping && l == calls.Leases && reason.Transient() { // A renewal's hint counts from its sending, since the server may have kept it for that long already.
 		s.retryAt = max(s.retryAt, c.Sent.Add(calls.Hint(refusal)))
 	} else if unled || ping && reason.Transient() {
 		s.retryAt = now.Add(calls.Hint(refusal))

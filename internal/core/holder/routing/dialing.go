@@ -54,9 +54,9 @@ type Dial struct {
 
 // A place is an address at which there may be a server.
 //
-// It is known if the newest configuration names it or, before there is one, if Config.Servers does. The
-// rest is hearsay, of which there can be any amount, and hearsay never keeps a node from a known place.
-// It does not get two turns running while one is free, nor a handshake to itself, nor every session.
+// A place is known if the newest configuration names it or, before there is one, if Config.Servers does. Any other place is hearsay, such
+// as an address from discovery. There can be any amount of hearsay, and it must never keep a node from a known place. So hearsay is not
+// dialed twice running while a known place is free, is not given a handshake to itself, and may not fill every session.
 type place struct {
 	address      string
 	member       *pb.Server // Who the newest configuration says is there.

@@ -21,7 +21,8 @@ import (
 // been dialed counts as near. A node whose homes prove to be far therefore tries the others, one by one.
 const homes = 2
 
-// affinity is how much the node with a lot likes an address. It is not by id, so that the first dial, before any configuration, goes home too.
+// affinity is the rendezvous hash of an address for the node that has the lot. It goes by address and not by server id, so that even the
+// first dial, before any configuration is known, goes to a home.
 func affinity(lot uint64, address string) uint64 {
 	sum := sha256.Sum256(binary.BigEndian.AppendUint64([]byte(address), lot))
 	return binary.BigEndian.Uint64(sum[:])
@@ -68,14 +69,16 @@ func settled(server *pb.Server) bool        { return server.Role == pb.Voter && 
 
 const preferences = 6
 
-// preference orders sessions that are about as quick as each other. It is below preferences.
+// preference orders sessions that are about as quick as each other. The highest is the best, and all are less than the constant
+// preferences.
 func (r *Router) preference(s *session) int {
 	unheard := func(o *session) bool { return r.leads(o) && o.sound && slices.Contains(o.view.Silent, s.view.Server) }
 	switch {
-	case slices.ContainsFunc(r.open, unheard): // Or when a node's other server is elected, its calls would go to one that died with the last leader.
+	case slices.ContainsFunc(r.open, unheard): // The leader does not hear this server. Otherwise, when a node's other server is elected, its calls would go to one that died with the last leader.
 		return 0
 	case r.leads(s) && !s.lastTwo():
-		// Even a follower that is leaving comes first, or the fleet would gather while all were being replaced. But the last follower would have it all.
+		// The leader ranks below even a follower that is leaving, or the whole fleet would gather at it while all servers were being
+		// replaced. The exception is when only one follower is left, which would get the whole fleet instead.
 		return 1
 	case s.view.Server == r.homes[0]:
 		return 5

@@ -2,7 +2,11 @@
 // others as they are needed (dialing.go). Followers relay in batches, so calls go by one if they can, and the fleet's packets
 // do not fill the leader's link.
 //
-// One rule moves them (delay.go): what should take some time is late after twice that, and a moment.
+// Calls travel in two lanes, one for leases and one for reads and writes, and one session is the carrier of each lane. A session is sound
+// while it seems to reach a leader. A ping is a call that waits for no disk, and so measures only the path.
+//
+// One rule moves calls between sessions (delay.go): an answer is late after twice the time that it should take, plus about 40 ms. What it
+// should take is measured in turn by the session's own past, by the other session, and by what a new session would need:
 //
 //	a call is late      ──▶ a ping follows it, to tell the way from the disks
 //	a ping is late      ──▶ it is hedged by the other session
@@ -50,7 +54,7 @@ type Heart interface {
 	Beat(now mono.Instant) (started bool)
 }
 
-// A Router has a node's sessions. Its carriers are among the open ones, and are nil if none of those is sound, or laden.
+// A Router has a node's sessions. The carrier of each lane is one of the open sessions, or nil if none of those is sound or laden.
 type Router struct {
 	cfg      Config
 	patience time.Duration
@@ -63,7 +67,7 @@ type Router struct {
 	open      []*session
 	carrier   [calls.Lanes]*session
 	bulk      bulk
-	noticesBy *session // The leader's notices follow the latest heartbeat. It may have been closed.
+	noticesBy *session // The session that carried the latest answered heartbeat, by which the leader sends notices. It may have been closed.
 
 	leader, term uint64 // From the view with the highest term.
 	homes        [homes]uint64
@@ -130,7 +134,7 @@ func (r *Router) judge(now mono.Instant) {
 		}
 	}
 	for _, s := range r.open {
-		deposed := s.view.GetTerm() < r.term && s.view.GetLeader() == s.view.GetServer() // Its death may be why.
+		deposed := s.view.GetTerm() < r.term && s.view.GetLeader() == s.view.GetServer() // Its server led an earlier term, and that may have ended because it died.
 		s.sound = s.usable() && !s.refusing && !deposed && now < r.silentAt(s)
 	}
 	for _, s := range r.open {
@@ -159,7 +163,7 @@ func (r *Router) steer(now mono.Instant, l calls.Lane) {
 			w.movedTo = nil
 			continue
 		}
-		if since, owes := best.asked(l); w.movedTo != best && (!owes || now.Sub(since) < r.limit(best.usual(l))) { // Or it may be about to fail too.
+		if since, owes := best.asked(l); w.movedTo != best && (!owes || now.Sub(since) < r.limit(best.usual(l))) { // The best session must not be late itself, or it may be about to fail too.
 			w.movedTo = best
 			r.calls.Hedge(s.stream, l)
 			if _, asked := s.stream.OwesPing(calls.Leases); s == r.carrier[calls.Leases] && !asked && !r.squeezed() {
@@ -187,7 +191,7 @@ func (r *Router) rank(s *session, l calls.Lane) int {
 	return rank
 }
 
-// hedge sends the pings that late calls have drawn. A fleet's renewals may double by that, but no more.
+// hedge sends the pings that late calls have made due. They may double a fleet's renewals, but no more.
 func (r *Router) hedge(now mono.Instant, l calls.Lane) {
 	for _, s := range r.open {
 		if s.idle() {
@@ -206,7 +210,7 @@ func (r *Router) hedge(now mono.Instant, l calls.Lane) {
 	}
 }
 
-// ping uses a heartbeat for the lane of leases, since that renews by whichever way it arrives.
+// ping sends a ping on a session. For the lane of leases it uses a heartbeat, which renews the leases by whichever session it arrives.
 func (r *Router) ping(now mono.Instant, s *session, l calls.Lane) {
 	switch {
 	case l == calls.Data:
@@ -232,8 +236,8 @@ func (r *Router) keepNotices(now mono.Instant) {
 	}
 }
 
-// streamFor returns the stream for the next call of a class, or nil if it must wait. For want of a sound session the others
-// get vital calls alone, one at a time: a cluster in trouble is spared the backlog.
+// streamFor returns the stream for the next call of a class, or nil if it must wait. If no session is sound, the unsound ones are sent only
+// vital calls, one at a time. That spares a cluster in trouble the backlog.
 func (r *Router) streamFor(now mono.Instant, c calls.Class) *calls.Stream {
 	if s := r.carrier[c.Lane()]; s != nil {
 		return s.stream

@@ -23,14 +23,15 @@ type session struct {
 	ways       [calls.Lanes]way
 	partsSince mono.Instant // When a large message began to arrive, until it is whole.
 	reroutedAt mono.Instant // When its server last told of a new term.
-	// It reaches a leader, however slowly, for all that we know. Another would cost a busy cluster a handshake.
+	// sound means that the session reaches a leader, however slowly, as far as we know. A slow one is kept, since another would cost a busy
+	// cluster a handshake.
 	sound     bool
 	refusing  bool         // Its server has said that it has no leader.
-	crowded   bool         // Its server has just said so.
+	crowded   bool         // Its server has just said that it is short of connections.
 	retryAt   mono.Instant // After a refusal, it is sent no ping before this.
 	probeAt   mono.Instant
 	knockedAt mono.Instant
-	keptUntil mono.Instant // It has lately done what a home could not.
+	keptUntil mono.Instant // It is not pruned before this, since calls have lately moved to it.
 }
 
 func (s *session) dial() Dial {

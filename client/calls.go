@@ -76,7 +76,7 @@ func (n *Node) finish(ctx context.Context, since Instant, w *waiter) (*waiter, e
 	return w, failure(w.op.Err, false)
 }
 
-// awaitAnswer is await, but ends with ErrNoAnswer once the wait is in vain.
+// awaitAnswer is await, but it ends with ErrNoAnswer once the caller has waited for as long as it should. See holder.Node.WaitsInVain.
 func (n *Node) awaitAnswer(ctx context.Context, since Instant, answered <-chan struct{}) error {
 	timer := time.NewTimer(since.Add(timing.LastMoment).Sub(Now()))
 	defer timer.Stop()
@@ -98,7 +98,7 @@ func (n *Node) awaitAnswer(ctx context.Context, since Instant, answered <-chan s
 	}
 }
 
-// failure is what a caller is told of a call that has failed, and is in doubt or not.
+// failure returns the error that a caller is given for a failed call. inDoubt says that the call may have taken effect all the same.
 func failure(err error, inDoubt bool) error {
 	switch {
 	case errors.Is(err, ErrNoAnswer):
@@ -109,8 +109,8 @@ func failure(err error, inDoubt bool) error {
 	return err
 }
 
-// withHint makes a refusal of a call that has had no answer. If it is in doubt that must come first, for a caller may go by the
-// reason alone, and what the last server said is true of only one copy.
+// withHint turns the error of a call that has had no answer into a refusal with a retry hint. If the call is in doubt, OUTCOME_UNKNOWN must
+// be the first refusal in the error: a caller may go by the reason alone, and what the last server said is true of only one copy.
 func withHint(err error, inDoubt bool) error {
 	hint := timing.MinRetryHint + rand.N(timing.RetrySpread)
 	switch {

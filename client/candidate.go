@@ -11,7 +11,7 @@ import (
 	pb "tenure/api/tenure/v1"
 )
 
-// A Candidacy offers the node as the leader of a shard that it has a replica of.
+// A Candidacy offers the node as the holder of a shard that it has a replica of.
 type Candidacy struct {
 	Shard string
 	// Priority decides between candidates at the same position. The highest wins.
@@ -158,7 +158,7 @@ type change struct {
 	waiters []*waiter
 }
 
-// finished lets go of a change whose last part that is.
+// finished forgets the change if op is its last part.
 func (c *change) finished(op *Op) {
 	if len(c.waiters) > 0 && c.waiters[len(c.waiters)-1].op == op {
 		*c = change{}

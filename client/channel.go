@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc"
 )
 
-// packetBytes is less than any network's full packet, and more than a pulse or a refusal.
+// packetBytes is less than any network's full packet, and more than a server's sign of life or a refusal.
 const packetBytes = 1024
 
 // A channel is a Conn's way to one server. gRPC tells only of whole messages, so on a thin link a large one would pass for silence,
@@ -22,8 +22,8 @@ type channel struct {
 	patient  atomic.Int32                    // How many streams are bearing more than the usual silence.
 }
 
-// unread reports whether the server has sent something that this process has yet to read. After a pause, or when it is short of CPU,
-// its timers run first, and it would blame the server for its own silence.
+// unread reports whether the server has sent something that this process has yet to read. After a pause, or when it is short of CPU, the
+// process runs its timers first, and would otherwise blame the server for its own delay.
 func (c *channel) unread() (waiting bool) {
 	if socket := c.socket.Load(); socket != nil {
 		_ = (*socket).Control(func(fd uintptr) { // It fails only once the socket is closed.
@@ -34,7 +34,7 @@ func (c *channel) unread() (waiting bool) {
 	return waiting
 }
 
-// flowing reports whether a part of what may be a large message has come within so long. What is unread may be one.
+// flowing reports whether part of what may be a large message has arrived within the given time. Bytes that are still unread count too.
 func (c *channel) flowing(within time.Duration) bool {
 	if c.unread() {
 		c.packetAt.Store(new(time.Now()))
@@ -43,8 +43,8 @@ func (c *channel) flowing(within time.Duration) bool {
 	return at != nil && time.Since(*at) < within
 }
 
-// afterSilence calls then once so long has passed, both from now and from the last full packet, unless it is stopped.
-// Packets put it off only while they are worth the wait.
+// afterSilence calls then once the duration has passed, both from now and from the last full packet, unless it is stopped. Packets put the
+// call off only while worthWait returns true.
 func (c *channel) afterSilence(long time.Duration, worthWait func() bool, then func()) (stop func()) {
 	if long > watchSilence {
 		c.patient.Add(1)

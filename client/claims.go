@@ -86,7 +86,7 @@ func (c *claims) worthAsking() []string {
 	return addresses
 }
 
-// alive tells a cluster from a server that is left over from one.
+// alive reports whether a cluster still runs, as opposed to one server that is left over from it.
 func (c *claims) alive(config *pb.Configuration) bool {
 	for _, said := range c.of {
 		if said.led && said.config.GetClusterId() == config.ClusterId {
@@ -115,8 +115,9 @@ func (c *claims) fits(config *pb.Configuration, addresses []string) bool {
 	return config != nil && most(addresses, func(address string) bool { return lists(config, address) || c.clusterAt(address) == config.ClusterId })
 }
 
-// meant is the rule that a node joins no cluster by chance. The operator's list, or the source's, must name the whole cluster, or
-// be mostly that cluster's. One address that has gone to a stranger then captures nobody while the others are down.
+// meant reports whether a cluster is the one that the node was meant for, so that no node joins one by chance. The operator's list of
+// addresses, or the source's, must name the whole cluster, or be mostly that cluster's. So one address that has gone to another cluster
+// captures no node, even while the others are down.
 func (c *claims) meant(config *pb.Configuration) bool {
 	return slices.ContainsFunc([][]string{c.given, c.discovered}, func(list []string) bool {
 		unlisted := func(s *pb.Server) bool { return !slices.Contains(list, s.Address) }
@@ -125,7 +126,7 @@ func (c *claims) meant(config *pb.Configuration) bool {
 	})
 }
 
-// leadsTo reports whether a name stands mostly for a cluster's addresses. Servers seldom listen in both families, so one will do.
+// leadsTo reports whether a name stands mostly for a cluster's addresses. Servers seldom listen on both IPv4 and IPv6, so either will do.
 func (c *claims) leadsTo(config *pb.Configuration, name string) bool {
 	its := func(address string) bool {
 		return c.clusterAt(address) == config.ClusterId || c.everListed(config, address)
@@ -152,7 +153,7 @@ func (c *claims) everListed(config *pb.Configuration, address string) bool {
 	return lists(config, address)
 }
 
-// doubt is how long the silent are given to contradict the agreed cluster. They cannot be awaited for ever, since servers
+// doubt returns how long the silent addresses are given to contradict the agreed cluster. They cannot be awaited for ever, since servers
 // that have been replaced are silent too.
 func (c *claims) doubt(config *pb.Configuration) time.Duration {
 	silent := c.silent()

@@ -5,7 +5,7 @@
 // [Lease]. The package renews it, finds the leader, follows the cluster as its servers are
 // replaced, and retries so that each request takes effect once.
 //
-// Two things keep a shard from having two leaders, and a database should use both:
+// Two things keep a shard from having two primaries, and a database should use both:
 //
 //   - Time. Act only while [Lease.Held], and stop when [Lease.Context] ends. This needs every clock
 //     to run within 1% of true time, and cannot stop a write that was already on its way.
@@ -13,6 +13,12 @@
 //     [Guard]. This needs no clock at all.
 //
 // Routers and operators need no node: see [Router] and [Conn].
+//
+// In this package "leader" means the leader of Tenure's servers, and the node that leads a shard is its holder. The manual is
+// docs/use/writing-a-node.md.
+//
+// What a Node decides, such as when to renew, retry or stop, is in package internal/core/holder, which comments here call the core. This
+// package gives that a clock, sockets and goroutines.
 //
 // # Errors
 //
@@ -43,7 +49,8 @@ import (
 var (
 	// ErrHeld means that another node holds the shard.
 	ErrHeld error = pb.Refuse(pb.Reason_HELD, "another node holds the shard")
-	// ErrReserved means that the shard is vacant, but is kept for its candidates.
+	// ErrReserved means that the shard cannot be acquired now: for example it is kept for its candidates, a revoked lease is being
+	// waited out, or the node is drained. The refusal's message gives the reason.
 	ErrReserved error = pb.Refuse(pb.Reason_RESERVED, "the shard is not for the asking")
 	// ErrStaleToken means that the token is not the shard's live one, and never will be.
 	ErrStaleToken error = pb.Refuse(pb.Reason_STALE_TOKEN, "the token is not the live one")
@@ -172,7 +179,7 @@ func (c *Cluster) connect(ctx context.Context, address string) (net.Conn, error)
 	return lookup.System.Dial(ctx, address)
 }
 
-// prepare looks up the servers' names, since the name servers may be down by the time that one is needed.
+// prepare looks up the servers' names in advance, since the name servers may be down by the time that one is needed.
 func (c *Cluster) prepare(config *pb.Configuration) {
 	if c.Dialer != nil {
 		return

@@ -20,7 +20,8 @@ func Now() Instant { return readClock(leaseClock) }
 // slept is how long the machine has been suspended, in nanoseconds.
 var slept atomic.Int64
 
-// sleeplessNow is time.Now, and also counts suspends. News ages by it.
+// sleeplessNow is time.Now, except that it also counts the time for which the machine was suspended. The age of a watch's messages is
+// measured by it.
 func sleeplessNow() time.Time {
 	// In this order a pause between the readings makes the difference too small, and it is passed over.
 	if d := int64(Now() - readClock(awakeClock)); d > slept.Load()+int64(time.Millisecond) {

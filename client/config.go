@@ -14,7 +14,7 @@ import (
 type Config struct {
 	Cluster Cluster
 
-	// Name is the node's for good: a process that joins with it supersedes the one before, unless that one is live.
+	// Name identifies the node across restarts. A process that joins with it supersedes the one before, unless that one is still live.
 	Name string
 	// Address is where routers reach the node, and Zone is where it runs.
 	Address, Zone string
@@ -22,9 +22,9 @@ type Config struct {
 	// TTL is how long the node's shards go unled if its machine dies, and about how long an outage of the
 	// cluster its leases survive. It is from 1 s to 60 s; the default is 10 s.
 	TTL time.Duration
-	// Margin is how long the node needs to stop leading a shard. A [Lease] that is not renewed in
-	// time ends this long before its deadline, and one that Close ends is kept this long before it
-	// is released. It has no default, since one that is too short makes two leaders. See [NoMargin].
+	// Margin is how long the node needs to stop leading a shard. A [Lease] that is not renewed in time ends this long before its deadline,
+	// and one that Close ends is kept this long before it is released. It has no default, since one that is too short makes two primaries.
+	// See [NoMargin].
 	Margin time.Duration
 	// Work says whether the node's leases may be released as soon as its process has died.
 	//
@@ -164,7 +164,7 @@ type LeaseEvent = holder.LeaseEvent
 const (
 	Granted  = holder.Granted
 	Renewed  = holder.Renewed  // The deadline has moved on.
-	Yield    = holder.Yield    // The coordinator wants it released.
+	Yield    = holder.Yield    // The cluster wants it released.
 	Lapsed   = holder.Lapsed   // It was not renewed in time. Renewals go on.
 	Resumed  = holder.Resumed  // One of them succeeded.
 	Released = holder.Released // A release is about to be sent.

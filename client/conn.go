@@ -36,12 +36,14 @@ const (
 // readers: give it to the generated clients, as in tenurev1.NewLeaseServiceClient(conn). It is safe
 // for concurrent use.
 //
-// A call is tried until it has a final answer or its context ends. If that has no deadline, it fails with [ErrNoAnswer]
-// within 2 s. That has a retry hint, and so has [context.DeadlineExceeded]. Once a copy
-// may have been carried out, only a call that is at least [pb.Idempotent] is repeated; any other fails with
-// [ErrOutcomeUnknown]. Give an acquire a request id, or a late copy may win the shard again after a release.
-// A request that can have an if_none_since is given one, a reshape an if_config, and a transfer an if_term, for the same reason. That is read afresh
-// for each call, so a caller who repeats one for itself should give its own. A registration is TOO_OLD if another overtakes it.
+// A call is tried until it has a final answer or its context ends. If that has no deadline, it fails with [ErrNoAnswer] within 2 s. That
+// has a retry hint, and so has [context.DeadlineExceeded]. Once a copy may have been carried out, only a call that is at least
+// [pb.Idempotent] is repeated; any other fails with [ErrOutcomeUnknown]. Give an acquire a request id, or a late copy may win the shard
+// again after a release.
+//
+// For the same reason the Conn dates a request, with the state of the cluster when it was made, so that a late copy undoes no newer call.
+// The date is the field if_none_since, and also if_config for a reshape or if_term for a transfer. It is read afresh for each call, so a
+// caller that repeats a call itself should give its own. A registration is TOO_OLD if another overtakes it.
 type Conn struct {
 	cluster Cluster
 	file    *stateFile
@@ -63,7 +65,7 @@ type Conn struct {
 	settled  bool              // The last search found a member, and no leader.
 
 	leaderName string       // Of the last that any server has named.
-	taste      maphash.Seed // See sources.
+	taste      maphash.Seed // It gives each Conn its own order among equal servers. See sources.
 	reads      choice
 }
 
@@ -244,7 +246,7 @@ func (c *Conn) NewStream(ctx context.Context, desc *grpc.StreamDesc, method stri
 	return stream, err
 }
 
-// passing reports whether err is about the server or the way to it, and not about the request.
+// passing reports whether err is about the server or the way to it, and not about the request, so that another try may succeed.
 func passing(err error) bool {
 	if refusal := pb.RefusalOf(err); refusal != nil {
 		return refusal.Reason.Transient() || refusal.Reason == pb.Reason_WRONG_CLUSTER || spoilt(err)
@@ -253,8 +255,8 @@ func passing(err error) bool {
 	return code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Canceled
 }
 
-// spoilt reports whether err is about the connection's certificate. That is the one that it was made with, and expires
-// although the one on disk has been renewed.
+// spoilt reports whether err is about the connection's certificate. A connection keeps the certificate with which it was made, and that
+// expires even if the one on disk has been renewed.
 func spoilt(err error) bool { return pb.RefusalOf(err).GetReason() == pb.Reason_UNAUTHENTICATED }
 
 // kindOf looks a request up in the table of calls. One that is not there is never repeated.
@@ -268,7 +270,7 @@ func kindOf(request any) pb.Kind {
 	return pb.Kind{}
 }
 
-// persist makes attempts at the leader until one wants no other, ctx ends, or the trouble is one of those that are final.
+// persist makes attempts at the leader until an attempt asks for no other, ctx ends, or an attempt fails with one of the final errors.
 func (c *Conn) persist(ctx context.Context, attempt func(context.Context, grpc.ClientConnInterface) (again bool, err error), final ...error) error {
 	var trouble error
 	for failures := 0; ; failures++ {
@@ -334,8 +336,8 @@ func (c *Conn) try(ctx context.Context, attempt func(context.Context, grpc.Clien
 	return again, err
 }
 
-// silent reports whether the server that calls go to has ignored follow for a whole attempt. One caller's impatience shows
-// nothing, but callers who all give up sooner than that would never leave a connection that is dead.
+// silent reports whether the server that calls go to has left Conn.follow unanswered for the time of a whole attempt. One caller's timeout
+// proves nothing. But without this, callers that all give up early would never leave a dead connection.
 func (c *Conn) silent(address string) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()

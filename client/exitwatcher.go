@@ -44,7 +44,8 @@ type Coroner struct {
 	// runs. Other packages' init functions may. Name another if those must not run twice, or if the node is a library
 	// in a program of another language.
 	Program string
-	// SkipDialer says that the servers can also be reached without [Cluster.Dialer], which another process cannot use.
+	// SkipDialer says that the servers can also be reached without [Cluster.Dialer], which the exit watcher, being another process, cannot
+	// use.
 	//
 	// It gains a node that has a Dialer an exit watcher, and so the quick failover of [Config.Work]. It is off because an exit watcher that cannot reach
 	// the servers would fail only after the crash. Turn it on if plain TCP reaches them too. It has no journal entry of its own;
@@ -55,8 +56,8 @@ type Coroner struct {
 // An exit watcher that has ended is replaced after this long. One that cannot run then logs no more than an outage does.
 const replaceExitWatcherAfter = logEvery
 
-// It is here, and not a call that main has to make, because a program that forgot the call would start a second
-// copy of its database.
+// init makes this process an exit watcher, if it was started as one. It is not a call that main has to make, because a program that forgot
+// the call would start a second copy of its database.
 func init() {
 	if !exitwatch.IsOne(os.Args) {
 		return

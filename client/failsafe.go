@@ -27,8 +27,8 @@ type Failsafe struct {
 	Listen string
 	// Advertise is where they reach that. The host is by default that of Listen, or else of [Config.Address], and the port is that of Listen.
 	Advertise string
-	// Berth is a file by which the node's next process is known as its successor. It must be on a disk that lasts, and is locked while the
-	// node runs. By default it is [Cluster.StateFile], with ".berth" added.
+	// Berth is a file that identifies the node as a sponsor, so that its next process can answer for the promises of this one. It must be
+	// on a disk that lasts, and is locked while the node runs. By default it is [Cluster.StateFile], with ".berth" added.
 	Berth string
 }
 
@@ -74,7 +74,8 @@ type peers struct {
 	address string
 }
 
-// openPeers comes before the core is made, which counts as having promised everybody from then.
+// openPeers takes the berth and opens the port. It must come before the core is made, since the core assumes that earlier processes may
+// have promised anything until that moment, and nothing after it.
 func (c *Config) openPeers(ctx context.Context) (p peers, err error) {
 	if !c.hasFailsafe() {
 		return p, nil
@@ -150,7 +151,7 @@ func (p *peers) close() {
 	}
 }
 
-// takeOver leaves the caller nothing to close.
+// takeOver moves the opened peers into the Node, so that the caller has nothing left to close.
 func (n *Node) takeOver(opened *peers) {
 	if n.peers, *opened = *opened, (peers{}); n.peers.carrier != nil {
 		n.peers.carrier.Serve(sponsor{n})

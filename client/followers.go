@@ -52,7 +52,7 @@ func (f followers) Invoke(ctx context.Context, method string, request, reply any
 			}
 			return f.Conn.Invoke(ctx, method, request, reply, options...)
 		}
-		delay.Sleep(ctx, retryDelay(0, refusal)) // The leader has no room for what all the followers turn away.
+		delay.Sleep(ctx, retryDelay(0, refusal)) // The leader would have no room for all the reads that overloaded followers turn away.
 		if ctx.Err() != nil {
 			return withHint(giveUp(whyEnded(ctx), refusal), false)
 		}
@@ -90,7 +90,7 @@ func (c *Conn) follower() (address, id string) {
 	return c.reads.address, id
 }
 
-// shun also finds out whether the connection is dead, since gRPC would go on using it.
+// shun keeps reads away from a follower that has failed. It also finds out whether the connection is dead, since gRPC would go on using it.
 func (c *Conn) shun(address string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -107,7 +107,8 @@ func (c *Conn) shun(address string) {
 	go c.probe(context.Background(), address)
 }
 
-// bounded ends a context that has no deadline at the last moment. A deadline would go to the server, and cut its own refusal short.
+// bounded makes a context that has no deadline end just before the promised 2 s. It sets no deadline, which would be sent to the server and
+// cut its own refusal short.
 func bounded(ctx context.Context) (context.Context, context.CancelFunc) {
 	if _, has := ctx.Deadline(); has {
 		return ctx, func() {}

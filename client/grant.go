@@ -11,10 +11,9 @@ import (
 // A grant is a token that the core renews, and the Leases that have been made of it: one at first,
 // and another each time that it resumes after a lapse.
 //
-// A release lets the next holder start at once, so it has one rule: a token is released only when
-// every Lease made of it has no time [Lease.Remaining]. A Lease gets there when its own holder calls
-// Release, or else when the margin has passed since it ended. Nobody can speak for another's Lease,
-// and that OnLease has returned says nothing, since it may have passed the Lease on.
+// A release lets the next holder start at once, so there is one rule: a token is released only when every Lease made of it has no time
+// [Lease.Remaining]. That is so of a Lease once its own user calls Release, or else once the margin has passed since it ended. Releasing
+// one Lease says nothing of another with the same token. Nor does the return of OnLease, which may have passed the Lease on.
 type grant struct {
 	shard    string
 	current  *Lease   // Nil if it has ended.
@@ -176,7 +175,7 @@ func (n *Node) resumeStrays(kept LeaseEvent) {
 	}
 }
 
-// voidGrant takes all their time from the Leases of a token whose shard may go to another node.
+// voidGrant leaves no time to any Lease of a token, since its shard may now go to another node.
 func (n *Node) voidGrant(token holder.Token) {
 	g := n.grants[token]
 	if g.current != nil {

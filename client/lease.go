@@ -72,8 +72,8 @@ func (l *Lease) Shard() string { return l.shard }
 // Token is higher than that of every earlier holder of the shard. See [Guard].
 func (l *Lease) Token() uint64 { return uint64(l.token) }
 
-// Held reports whether the node may act as the shard's leader. It reads the clock and waits for
-// nothing, so it is right even just after the process was frozen or the machine suspended.
+// Held reports whether the node may act as the shard's primary. It reads the clock and waits for nothing, so it is right even just after
+// the process was frozen or the machine suspended.
 func (l *Lease) Held() bool {
 	for {
 		until, deadline := l.read()
@@ -98,7 +98,7 @@ func (l *Lease) read() (until int64, deadline Instant) {
 	if l.node.resumed() {
 		return 0, 0
 	}
-	// In this order. A Lease that has ended must not be given time that the others have got since.
+	// The reads must be in this order. A Lease that has ended must not be given time that the others have got since.
 	kept := l.node.kept.Load()
 	until = l.until.Load()
 	if until != shared {
@@ -111,9 +111,9 @@ func (l *Lease) read() (until int64, deadline Instant) {
 	return until, Instant(kept)
 }
 
-// Remaining is the time for which no other node can be granted the shard, unless this Lease is
-// released, its Node is closed, or its process dies with its [Work]. Once the Lease has ended it counts
-// down the time left for stopping, which nothing but its own Release, or that death, cuts short.
+// Remaining is the time for which no other node can be granted the shard, unless this Lease is released, its Node is closed, or its process
+// dies with its [Work]. Once the Lease has ended, Remaining counts down the time left for stopping. Only its own Release, or that death,
+// cuts that time short.
 func (l *Lease) Remaining() time.Duration { return max(0, l.deadline().Sub(Now())) }
 
 // Deadline is when Remaining runs out, unless a renewal moves it on.
@@ -259,8 +259,8 @@ func (l *Lease) write(ctx context.Context, call *pb.Call, ifRevision **uint64, o
 	case len(only) == 1:
 		*ifRevision = new(only[0].revision)
 	}
-	// The cluster checks the token, so a node that is stepping down may write for as long as it has.
-	// One that is closing has until OnLease returns.
+	// The cluster checks the token, so a node that is stepping down may write for as long as it has time remaining. One that is closing may
+	// write until OnLease returns.
 	if l.Remaining() == 0 && !errors.Is(l.Err(), ErrClosed) {
 		return 0, cmp.Or(l.Err(), ErrLapsed)
 	}

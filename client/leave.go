@@ -13,14 +13,15 @@ import (
 const (
 	// A node with no more leases than this gives them up together. One round of messages finds all of them successors.
 	fewLeases = 256
-	// A leaving node asks this often whether it has been asked for all, and gives up on a leader that does not say.
+	// A leaving node asks every leaveEvery whether the leader will ask it for more shards. It gives up on a leader that has not answered
+	// within leavePatience.
 	leaveEvery, leavePatience = 50 * time.Millisecond, time.Second
 )
 
-// handOver is the first part of Close, for a node with many leases. Released together they would wait, unled, behind one another
-// and behind those of other nodes that are stopping. So it goes on leading each shard until the leader asks for that one.
-// It leaves what remains to Close, and a third of the time that there is. It returns how long it has waited for the cluster in vain,
-// which Close must not wait again.
+// handOver is the first part of Close, for a node with many leases. If they were released together, the shards would wait unled behind one
+// another, and behind those of other nodes that are stopping. So the node goes on leading each shard until the leader asks for that one.
+// handOver leaves Close the remaining leases, and a third of the time. It returns how long it has waited for the cluster in vain, so that
+// Close does not wait that long again.
 func (n *Node) handOver(ctx context.Context) (unanswered time.Duration) {
 	n.step(func(now Instant) {
 		if n.leaving == nil && !n.closing && len(n.grants) > fewLeases {

@@ -42,8 +42,8 @@ const refreshEvery = time.Second
 // hurryEvery paces the searches for overdue calls, however many those are. The leader may merely be busy.
 const hurryEvery = 100 * time.Millisecond
 
-// follow keeps the configuration and the leader current. Answers do not carry the first, so a Conn could otherwise
-// talk to one leader, or be idle, while every other server that it knows is replaced.
+// follow keeps the Conn's knowledge of the configuration and the leader current. Answers do not carry the configuration. So a Conn could
+// otherwise talk to one leader, or be idle, while every other server that it knows is replaced.
 func (c *Conn) follow(ctx context.Context) {
 	for ticks := time.Tick(refreshEvery); ; {
 		var hurried bool
@@ -83,8 +83,8 @@ type sighting struct {
 // An error names this many of the addresses that failed. A source can list thousands.
 const maxErrorsShown = 10
 
-// A search asks addresses side by side. Hearsay, of which there can be any amount, is asked once. The
-// servers that the Conn knows are asked over and over, so silent hearsay never keeps it from them.
+// A search asks addresses side by side. The addresses that the source names are hearsay: there can be any number, so each is asked once.
+// The servers that the Conn knows are asked over and over, so silent hearsay never keeps it from them.
 type search struct {
 	conn      *Conn
 	ctx       context.Context
@@ -143,7 +143,8 @@ func (c *Conn) search(ctx context.Context, first []string) (string, error) {
 	}
 }
 
-// choose ends a search. A member is no better than a server that another search or a refusal has named meanwhile.
+// choose ends a search, and has calls go to the address. An address that does not lead replaces no server that another search or a refusal
+// has named meanwhile.
 func (c *Conn) choose(address string, leads bool) string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -340,7 +341,8 @@ func inNoCluster(address string, d *pb.Description) error {
 	return fmt.Errorf("%s is a spare, in no cluster", address)
 }
 
-// findCluster outlasts the call that began it, or callers who are all impatient would never have an id.
+// findCluster finds out the cluster's id. It outlasts the call that began it, or callers that all have short deadlines would never get an
+// id.
 func (c *Conn) findCluster(life context.Context, done func()) {
 	defer done()
 	id, lead := c.poll.run(life, false)

@@ -34,7 +34,7 @@ type Node struct {
 	lastMoment   context.Context // Ends when Close has no more time for last positions.
 	atLastMoment context.CancelFunc
 	generation   *vmclock.Generation
-	bornIn       uint64 // Its reading before the Node registered.
+	bornIn       uint64 // The reading of generation before the Node registered. See resumed.
 	file         *stateFile
 	stamps       *stampFile
 	readings     readings
@@ -69,7 +69,7 @@ type Node struct {
 
 // Join finds the cluster and registers the node, which supersedes any earlier process with its name. If that one has crashed, Join waits
 // until it has missed two heartbeats. If it is still running, Join fails with [ErrSuperseded]. It keeps trying until ctx ends, since a
-// database may well start before its coordinator, and then fails with a retry hint. ctx has no bearing on the Node that it returns.
+// database may well start before Tenure does, and then fails with a retry hint. ctx has no bearing on the Node that it returns.
 //
 // If it fails with [ErrOutcomeUnknown] it may have superseded an earlier process, or may yet. It never supersedes a later one.
 func Join(ctx context.Context, cfg Config) (*Node, error) {
@@ -385,7 +385,8 @@ func (n *Node) flush(now Instant) {
 // saveStampEvery bounds how much a process that is killed forgets. Nearly every answer has a new stamp.
 const saveStampEvery = 5 * time.Second
 
-// keepStamp does not wait after a grant, whose token the database is about to remember, nor at the end.
+// keepStamp saves the node's stamp from time to time. It does so at once after a grant, whose token the database is about to remember, and
+// when the Node ends.
 func (n *Node) keepStamp(now Instant, events []holder.LeaseEvent) {
 	granted := slices.ContainsFunc(events, func(e holder.LeaseEvent) bool { return e.Change == holder.Granted })
 	if n.core.Incarnation() != 0 && (granted || now >= n.stampDue || n.core.Err() != nil) {
@@ -442,7 +443,7 @@ func (n *Node) discover() {
 const logEvery = 5 * time.Second
 
 func (n *Node) complain(now Instant, err error) {
-	// That the wrong cluster answers is worth more than that some other address does not.
+	// An answer from the wrong cluster is more worth reporting than silence at some other address.
 	stranger := errors.Is(err, holder.ErrStranger)
 	wasStranger := errors.Is(n.trouble, holder.ErrStranger)
 	due := n.trouble == nil || now.Sub(n.loggedAt) >= logEvery

@@ -8,8 +8,8 @@ import (
 	pb "tenure/api/tenure/v1"
 )
 
-// An overrun is logged before OnOverrun is called, which may end the process. But a log can block, and from a lease's
-// deadline to the next grant there is only 2% of the ttl. The log gets an eighth of the least that this can be.
+// An overrun is logged before OnOverrun is called, which may end the process. But a log can block, and from a lease's deadline to the next
+// grant there is only 2% of the ttl. So the log is given an eighth of that, at the shortest ttl.
 const overrunLogTime = pb.MinTTL / 400
 
 // Die is a [Config.OnOverrun] that kills the process, with no deferred call or signal handler to delay it.

@@ -82,7 +82,7 @@ func (p *poll) run(ctx context.Context, forNode bool) (id string, lead *pb.Confi
 	}
 }
 
-// review asks whom the claims call for, and returns the configuration that they agree on, if there is one.
+// review asks the addresses that the claims so far lead to, and returns the configuration that the claims agree on, if there is one.
 func (p *poll) review(ctx context.Context, forNode bool) (config *pb.Configuration, doubt time.Duration, outdated bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

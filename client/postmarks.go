@@ -17,9 +17,9 @@ const (
 	compareEvery = 5 * time.Minute
 )
 
-// postmarks date a stream's messages by when they were sent. That may be long before they arrive, since buffers on the way hold
-// minutes of news. One-way messages cannot tell a delay from a clock that is slow, so when in doubt it asks the server for its clock.
-// However late the answer, that was read after the question was sent.
+// postmarks work out when a stream's messages were sent. That may be long before they arrive, since buffers on the way can hold minutes of
+// messages. From one-way messages alone, a delay looks the same as a slow clock at the server. So when in doubt we ask the server to read
+// its clock. However late the answer comes, the clock was read after the question was sent.
 type postmarks struct {
 	askClock func() time.Duration // Zero if there is no answer.
 
@@ -45,7 +45,7 @@ func (c *Conn) newPostmarks(ctx context.Context, address string) *postmarks {
 	}}
 }
 
-// date takes a message that has just arrived.
+// date takes a message that has just arrived, and returns when it was sent, by our clock.
 func (p *postmarks) date(m *pb.WatchResponse) time.Time {
 	p.mu.Lock()
 	defer p.mu.Unlock()

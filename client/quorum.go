@@ -65,7 +65,8 @@ func (n *Node) quorumCall(shards []*pb.QuorumRequest_Shard, date uint64) *pb.Cal
 	return pb.CallOf(&pb.QuorumRequest{Shards: shards, Node: n.Name(), Incarnation: n.Incarnation(), IfNoneSince: &date})
 }
 
-// setQuorums takes a newer date only while its caller waits. So a copy that is left behind can never undo a later call.
+// setQuorums asks again under a newer if_none_since only while its caller still waits. So a copy that is left behind can never undo a later
+// call.
 func (n *Node) setQuorums(ctx context.Context, shards []*pb.QuorumRequest_Shard) error {
 	for date, inDoubt := n.revision(), false; ; {
 		_, err := n.do(ctx, n.quorumCall(shards, date))

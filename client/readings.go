@@ -7,8 +7,9 @@ import (
 	"time"
 )
 
-// Calls of Progress may queue for a connection, and a pool may serve them in any order. So a call may be waiting for its turn for as long as
-// others follow each other without a gap. At the first gap it has had its turn, and only then does its time begin to run.
+// A call of Progress that is slow may only be waiting for a connection, and a pool may serve the waiting calls in any order. So its time
+// does not run for as long as other calls keep returning, one after another. At the first gap between them it must have had its turn, and
+// its time begins.
 
 const (
 	// A call that has had its turn for this long is given up.

@@ -33,12 +33,13 @@ type session struct {
 	socket prober // Nil if the connection is not TCP's.
 }
 
-// A prober can send a packet while TLS can send nothing.
+// A prober is a socket that can send TCP's keep-alives. Those are the only packets that we can send while a TLS handshake is stalled.
 type prober interface {
 	SetKeepAliveConfig(net.KeepAliveConfig) error
 }
 
-// probeAfter takes zero for Go's usual time. A failure only leaves the handshake to run out.
+// probeAfter sets how long the socket may be idle before a keep-alive. Zero means Go's usual time. If this fails, a dead handshake only has
+// to time out.
 func (s *session) probeAfter(idle time.Duration) {
 	if s.socket != nil {
 		_ = s.socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: idle})

@@ -146,7 +146,7 @@ func (f *tokenFile) lockAndLoad() (*Guard, error) {
 	return NewGuard(f)
 }
 
-// close does not leave the unlocking to Close, since a child that is being started has a copy of the descriptor.
+// close unlocks the file explicitly. Closing it would not be enough, since a child that is being started has a copy of the descriptor.
 func (f *tokenFile) close() error {
 	return errors.Join(syscall.Flock(int(f.lock.Fd()), syscall.LOCK_UN), f.lock.Close(), f.dir.Close())
 }

@@ -55,10 +55,11 @@ func (u *Update) Each(visit func(shard string, route Route)) error {
 const (
 	// A server speaks four times a second. After this much silence another is asked beside it, and then one more after each askAgain.
 	askAfter, askAgain = 600 * time.Millisecond, 250 * time.Millisecond
-	// About this often, a caller that is not at the server it likes best tries a better one.
+	// About this often, a caller that is not at the server which it prefers tries a better one.
 	moveEvery = 10 * time.Second
-	// One whose server leads, or is being removed, tries within this long. A new leader has a ttl until it needs all of its cores, and a newcomer
-	// is a learner for two seconds. Thousands of handshakes take that long, and would otherwise be made with no news coming.
+	// A caller whose server leads, or is being removed, tries another within this long. A new leader has a ttl until it needs all of its
+	// cores, and a newcomer is a learner for two seconds. Thousands of handshakes take about that long, and are best made while the old
+	// server still sends changes.
 	leaveWithin = 1500 * time.Millisecond
 	// See Update.Current.
 	currentFor = time.Second
@@ -382,8 +383,8 @@ func (f *following) tryBetter() {
 	}
 }
 
-// tryExit does not wait for the last that it tried, which may be a leader that has died. A newcomer that cannot serve yet
-// is at least connected to, for when it is needed.
+// tryExit opens a stream to the next server that might replace the source. It does not wait for the last that it tried, which may be a
+// leader that has died. A newcomer that cannot serve yet is at least connected to, for when it is needed.
 func (f *following) tryExit() {
 	f.move.Reset(leaveWithin)
 	if f.relist {

@@ -14,11 +14,11 @@ import (
 	pb "tenure/api/tenure/v1"
 )
 
-// watchSilence is four of the messages that even a quiet watch is sent twice a second.
+// watchSilence is the time of four of the messages that even a quiet watch is sent, twice a second.
 const watchSilence = 2 * time.Second
 
-// A patience is how much silence a watch's streams bear in the midst of a list, or of changes that take several pages. To give
-// those up is to begin them again, so it doubles each time, or they would never end on a link that stalls now and then.
+// A patience is how much silence a watch's streams bear in the midst of a list, or of changes that take several pages. A stream that is
+// given up has to begin those again. So the patience doubles each time, or they would never end on a link that stalls now and then.
 type patience struct{ doublings atomic.Int32 }
 
 const maxDoublings = 3

@@ -28,8 +28,8 @@ const (
 // passed as JSON. It names one incarnation in one cluster, so however late it is carried out, it cannot touch
 // a successor.
 //
-// To carry it out while anything still acts under the leases makes two holders. Never store one: whoever finds
-// it cannot know that the file is not a copy.
+// Carrying it out while anything still acts under the leases makes two holders. Never store one: whoever finds the file cannot know that it
+// is not a copy, whose original process still runs.
 type Will struct {
 	Node        string
 	Incarnation uint64

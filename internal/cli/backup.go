@@ -162,10 +162,10 @@ func describeBackup(path string, s backup.Summary) string {
 		path, count(s.Keys, "key"), s.ClusterID, s.Revision, s.TakenAt.Format(time.RFC3339), s.Digest)
 }
 
-// A disaster is the flags of a command after which the old cluster must never serve again.
+// A disaster has the flags of a command after which the old cluster must never serve again.
 type disaster struct {
 	DataDir string `required:"" placeholder:"DIR" help:"The server's data directory."`
-	// Unlike other flags this is no variable, which could answer for a disaster other than the one meant.
+	// Unlike other flags this has no TENURE_* variable, which could be left over from another disaster than the one meant.
 	//
 	// It gains nothing but leave to go on. It is off because an old cluster that still runs would grant the same shards. Turn it on once
 	// every old server is stopped for good. It has no journal entry of its own; see journal/disks/restores.md for restores.

@@ -165,7 +165,7 @@ func (c *certsCommands) confine(wanted []order, s scope) error {
 	return nil
 }
 
-// confine never lets a renewal widen a certificate unasked.
+// confine settles an order's prefixes. It never lets a renewal widen a certificate unasked.
 func (o *order) confine(s scope) error {
 	if s.stated() || !o.Role.TakesPrefixes() {
 		o.Prefixes = s.Prefix
@@ -230,7 +230,7 @@ func (c *certsCommands) issuedSoFar() (all []certs.Issued) {
 	return all
 }
 
-// warnOfOlder is for a cluster that has come to be shared.
+// warnOfOlder warns of nodes' certificates that still cover every shard, in a cluster that teams have come to share.
 func (p *program) warnOfOlder(all []certs.Issued) {
 	wide := slices.DeleteFunc(all, func(c certs.Issued) bool { return c.Role != certs.Node || !c.Prefixes().All() })
 	if len(wide) > 0 {

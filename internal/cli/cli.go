@@ -4,6 +4,9 @@
 // from among a context that ends at SIGINT or SIGTERM, the *program, and an *operator.Operator, which
 // is made only for those that ask. The result goes to stdout, through program.print, and all else to
 // stderr. A command that runs for long calls program.reloadAtSIGHUP.
+//
+// A flag that is off by default has a comment which says what it gains, why it is off and when to turn it on. A call is dated if it carries
+// the revision that the command last saw, as if_none_since, so that a late copy undoes no newer call.
 package cli
 
 import (

@@ -25,7 +25,7 @@ type etcdImport struct {
 	Prefix string     `arg:"" help:"Which keys, as in /service/orders/. Without the last slash, /service/orders-eu/ would come too."`
 	From   etcdSource `embed:""`
 	To     string     `required:"" placeholder:"HOST:PORT" help:"The --etcd-listen address of any of Tenure's servers."`
-	// Unlike other flags this is no variable, which could answer for an import other than the one meant.
+	// Unlike other flags this has no TENURE_* variable, which could be left over from another import than the one meant.
 	Overwrite bool `env:"-" help:"Also replace the keys that differ in Tenure, and delete those that etcd lacks. Never those of a live client."`
 	DryRun    bool `help:"Only say what would be done."`
 }

@@ -51,7 +51,7 @@ func (c *leaseFailovers) follow(ctx context.Context, p *program, o *operator.Ope
 	return nil
 }
 
-// latestGranted takes the newest first.
+// latestGranted takes failovers with the newest first.
 func latestGranted(failovers []*pb.Failover, otherwise time.Time) time.Time {
 	if i := slices.IndexFunc(failovers, func(f *pb.Failover) bool { return f.LedAgain > 0 }); i >= 0 {
 		return failovers[i].At.AsTime()

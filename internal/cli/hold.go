@@ -259,7 +259,7 @@ func (p *program) sidecarHost() (host sidecar.Host, closeLog func()) {
 	return host, closeLog
 }
 
-// withstand is signal.Ignore, except that hooks do not inherit it.
+// withstand is signal.Ignore, except that hooks do not inherit the ignoring.
 func withstand(signals ...os.Signal) { signal.Notify(make(chan os.Signal, 1), signals...) }
 
 // A service manager signals every process at once, and those that `tenure hold` starts must be the last to go.
@@ -285,7 +285,7 @@ func (watchdog) Run(p *program) error {
 	return sidecar.Watch(host, extraFile())
 }
 
-// promoter is what it runs the promote hook under.
+// promoter is the process under which `tenure hold` runs the promote hook.
 type promoter struct{}
 
 func (promoter) Run(ctx context.Context, p *program) error {

@@ -95,7 +95,8 @@ func (c clusterAcceptLoss) Run(ctx context.Context, p *program, o *operator.Oper
 	return p.print(accepted, text)
 }
 
-// tookEffect tells an acceptance from a call that found nothing to accept. Only a leap moves the revision by more than one in a microsecond.
+// tookEffect tells an acceptance of a loss from a call that found nothing to accept. An acceptance makes the revision leap, and nothing
+// else raises it by more than one in a microsecond.
 func tookEffect(before *pb.StatusResponse, accepted *pb.AcceptLossResponse, took time.Duration) bool {
 	return accepted.Nodes > 0 || accepted.Revision > before.Revision+uint64(took.Microseconds())
 }

@@ -85,11 +85,13 @@ func (c *nodeDrain) Run(ctx context.Context, p *program, o *operator.Operator) e
 	return p.print(left, fmt.Sprintf("%s holds no shard, and is given one only if no other node takes it or the others are behind; `tenure node drain %[1]s --undo` lets it again", c.Node))
 }
 
-// await returns when the node holds only shards that have nowhere to go. To be released or granted is not enough for the rest: one that the others
-// decline or fail to lead comes back, just as somebody switches the node off. Only Drain can count those. It is logged, so the routine check is a read.
+// await returns when the node holds only shards that have nowhere to go, and the rest are led by other nodes. It is not enough that a shard
+// has been released or granted: if the others decline it or fail to lead it, it comes back, just as somebody switches the node off. Only a
+// call of Drain counts those shards. That call is logged, so between such calls await checks with a read.
 //
-// It is dated before the first, so that it cannot override an undo. And that date is this command's own: on slow disks a server keeps an
-// answer for an equal request, and an earlier command's could say that the node holds nothing.
+// began is a revision from before the first call of Drain. Each later call is dated with it, so that none can override an undo. It must be
+// this command's own: on slow disks a server keeps an answer for an equal request, and an earlier command's answer could say that the node
+// holds nothing.
 func (c *nodeDrain) await(ctx context.Context, p *program, o *operator.Operator, began uint64, left *pb.DrainResponse) (*pb.DrainResponse, error) {
 	progress := narrator{program: p}
 	movedAt := time.Now()

@@ -32,7 +32,8 @@ func refuseStrays(parsed *kong.Context) error {
 	return nil
 }
 
-// beginsWithATruth takes 0 or 1 for one only if a name follows, since shards may be numbered.
+// beginsWithATruth reports whether the first word is a boolean, such as true or off. It counts 0 or 1 only if a name follows, since shards
+// may be numbered.
 func beginsWithATruth(words []string) bool {
 	if words[0] == "0" || words[0] == "1" {
 		return len(words) > 1 && !strings.HasPrefix(words[1], "-") && strings.Trim(words[1], "0123456789") != ""

@@ -119,7 +119,8 @@ func parseHook(command string) (string, error) {
 	return command, nil
 }
 
-// parsePath refuses what was hardly meant to be part of a path, and does not tidy it: data may be there already.
+// parsePath refuses characters that were probably not meant to be part of a path. It does not tidy the path, since data may be there
+// already.
 func parsePath(path string) (string, error) {
 	what := leftoverIn(path)
 	if strings.HasPrefix(path, "$") {

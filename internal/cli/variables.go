@@ -117,7 +117,7 @@ var (
 	finalComment = regexp.MustCompile(`\s#`)
 )
 
-// leftoverIn names what a value has that was hardly meant to be part of it, or returns "".
+// leftoverIn names what a value has that was probably not meant to be part of it, or returns "".
 func leftoverIn(value string) string {
 	switch {
 	case value != strings.TrimSpace(value):

@@ -14,7 +14,7 @@ import (
 	"tenure/internal/cli/operator"
 )
 
-// findLeases returns them in order of name. The pages come in another, and are good only while one server leads.
+// findLeases returns the leases in order of name. The pages come in another order, and are good only while one server leads.
 func findLeases(ctx context.Context, p *program, o *operator.Operator, request *pb.FindLeasesRequest) (all []*pb.Lease, err error) {
 	progress := narrator{program: p}
 	for began := time.Now(); ; {

@@ -1,10 +1,11 @@
-// Package database says what `tenure hold` needs of one replica of a shard. Its shell hooks are one implementation, and each
-// driver in the directories below is another. A driver does not install, clone, back up or proxy.
+// Package database says what `tenure hold` needs of one replica of a shard. Its shell hooks are one implementation, and each driver in the
+// directories below is another. A driver does not install, clone, back up or proxy. To add one, implement [Database] in a new directory,
+// and give its URL's scheme to drivers.Open.
 //
 // A driver runs inside `tenure hold`, and has no way of its own to stop the database by force. If Demote fails or is late, or
 // `tenure hold` dies or freezes, the processes that it has named are killed. Two rules make that enough:
 //
-//   - The database never starts as a leader, whether it was killed while it led or while it was being promoted.
+//   - The database never starts as a primary, whether it was killed while it led or while it was being promoted.
 //   - A promotion does its work over one connection, so that it cannot go on in a database that has been killed and restarted.
 package database
 
@@ -32,11 +33,11 @@ type Database interface {
 	// Shard returns the name that the last promotion stored in the replicated data. It is empty if Tenure has never led that data.
 	Shard(ctx context.Context) (string, error)
 
-	// Processes returns the ids of those on this machine without which the database cannot lead. The end of the oldest counts as
+	// Processes returns the ids of the processes on this machine without which the database cannot lead. The end of the oldest counts as
 	// the database's death. Unless there is only one, it is called with each Check.
 	Processes(ctx context.Context) ([]int, error)
 
-	// Position covers all that the replica has received, and is never lower after a restart unless writes were lost. It works on a leader
+	// Position covers all that the replica has received, and is never lower after a restart unless writes were lost. It works on a primary
 	// too. If the shard is vacant, the replica first stops receiving, until the next Follow.
 	Position(ctx context.Context, vacant bool) (client.Position, error)
 
@@ -47,24 +48,24 @@ type Database interface {
 	// Check succeeds while the database leads and can take writes. It is called twice a second. It must not fail for want of standbys.
 	Check(ctx context.Context) error
 
-	// SetQuorum returns once the leader confirms no write that the quorum lacks. A zero quorum has it wait for no standby.
-	// `tenure hold` tells the cluster before or after, as safety requires.
+	// SetQuorum returns once the primary confirms no write that the quorum lacks. A zero quorum has it wait for no standby. `tenure hold`
+	// tells the cluster before or after, as safety requires.
 	SetQuorum(ctx context.Context, quorum client.Quorum) error
 
 	// Demote returns nil once the database confirms no more writes, which is also so if it does not run. It leaves a standby alone.
 	// Standbys should still be able to fetch what it has, and its Position is read next.
 	Demote(ctx context.Context) error
 
-	// Follow returns nil once the replica receives from the holder. It is called at the grant, when that may not have been promoted
-	// yet, and again after any error, restart or vacancy. It is cheap, and disturbs nothing, if the replica already follows.
-	// Its ctx ends as soon as there is something else to do.
+	// Follow returns nil once the replica receives from the holder. It is called at the grant, when the holder may not have been promoted
+	// yet, and again after any error, restart or vacancy. It is cheap, and disturbs nothing, if the replica already follows. Its ctx ends
+	// as soon as there is something else to do.
 	Follow(ctx context.Context, holder Holder) error
 
 	// Close lets go of the connections, and leaves the database as it is.
 	Close()
 }
 
-// A Restarter is a Database whose Demote stops a leader and starts it again as a standby, with all that it has confirmed.
+// A Restarter is a Database whose Demote stops a primary and starts it again as a standby, with all that it has confirmed.
 type Restarter interface {
 	DemotesByRestarting()
 }
@@ -77,13 +78,13 @@ type Copier interface {
 }
 
 var (
-	// ErrUnsuitable means that the database is set up in a way that could lose writes or make two leaders. The error says what to change.
+	// ErrUnsuitable means that the database is set up in a way that could lose writes or make two primaries. The error says what to change.
 	ErrUnsuitable = errors.New("the database is not set up for tenure hold")
 	// ErrOtherShard means that the data has been led under another name, under which its other replicas may still be.
 	ErrOtherShard = errors.New("its data is that of another shard")
 	// ErrBehind is Promote's refusal of a database that has lost writes since it offered its position.
 	ErrBehind = errors.New("the database is behind the position at which it was chosen")
-	// ErrNeedsRebuild is Follow's word that no later try can succeed with the data that the replica has.
+	// ErrNeedsRebuild is returned by Follow if no later try can succeed with the data that the replica has.
 	ErrNeedsRebuild = errors.New("the replica cannot follow the holder, and needs a rebuild")
 )
 
@@ -99,7 +100,8 @@ type Config struct {
 // RenamedFrom is the setting of any driver's URL that lets a shard take over another's data.
 const RenamedFrom = "renamed-from"
 
-// CheckShard is given the name that the data has. Under a second name the database would be promoted beside its own primary.
+// CheckShard fails if the shard's name that is stored in the data is another than ours. Under a second name the database would be promoted
+// beside its own primary.
 func (c Config) CheckShard(stored string) error {
 	if stored == "" || stored == c.Shard || stored == c.URL.Query().Get(RenamedFrom) {
 		return nil
@@ -119,8 +121,9 @@ type Promotion struct {
 	Held func() error
 }
 
-// Admit is the rule of every promotion. A driver connects, reads the position over that connection, and changes nothing unless this
-// returns nil. A database that was killed before the connection was made is then refused, and one that is killed later breaks it.
+// Admit is the check that every promotion must pass. A driver connects, reads the position over that connection, and changes nothing unless
+// this returns nil. A database that was killed and lost writes before the connection was made is then refused. One that is killed later
+// breaks the connection, and so the promotion.
 func (p Promotion) Admit(present client.Position) error {
 	if present.Epoch < p.Offered.Epoch || present.Epoch == p.Offered.Epoch && present.Offset < p.Offered.Offset {
 		return ErrBehind

@@ -58,8 +58,8 @@ func (o *Operator) outcome(ctx context.Context, change *pb.Change) (*pb.Change, 
 	return change, pb.Refuse(pb.Reason_NOT_FOUND, "change %d is no longer in the history", change.Id)
 }
 
-// OvertakeReshapes keeps any reshape that is on its way from beginning, by a cancel that finds nothing. One may just have begun, so it
-// returns the status after that.
+// OvertakeReshapes keeps any request for a reshape that is still on its way from beginning one. It does so by logging a cancel that finds
+// nothing. A reshape may just have begun, so it returns the status after that cancel.
 func (o *Operator) OvertakeReshapes(ctx context.Context) (*pb.StatusResponse, error) {
 	noChange := 1<<63 | rand.Uint64() // So a late copy cancels none, and no other command's answer passes for ours.
 	if _, err := o.Cluster.Cancel(ctx, &pb.CancelRequest{Change: noChange}); err != nil && pb.RefusalOf(err).GetReason() != pb.Reason_NOT_FOUND {
@@ -115,8 +115,8 @@ func (e Edit) removes(voter *pb.Server) bool {
 	})
 }
 
-// RefuseSquatters looks at the voters that an edit keeps. The leader is sent only addresses, and would take in any
-// spare that it found at one, though nobody had named it.
+// RefuseSquatters fails if a spare answers at the address of a voter that an edit keeps. The leader is sent only addresses, and would take
+// that spare in, though nobody had named it.
 func (o *Operator) RefuseSquatters(ctx context.Context, e Edit, within time.Duration) error {
 	status, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
 	if err != nil {

@@ -17,7 +17,7 @@ import (
 	"tenure/internal/database/redis"
 )
 
-// Open makes no connection.
+// Open returns the driver for the URL's scheme. It makes no connection.
 func Open(c database.Config) (database.Database, error) {
 	own, query := *c.URL, c.URL.Query()
 	query.Del(database.RenamedFrom)
@@ -35,7 +35,8 @@ func Open(c database.Config) (database.Database, error) {
 	}
 }
 
-// Server is the same for two URLs that differ only in the login, or in a database within the server. Replication is of a whole server.
+// Server identifies the database server of a URL. It is the same for two URLs that differ only in the login, or in a database within the
+// server, since replication is of a whole server.
 func Server(u *url.URL) string {
 	switch {
 	case u.Query().Has("data-dir"):

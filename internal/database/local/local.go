@@ -1,4 +1,4 @@
-// Package local has what drivers share that reach a server of one process by a socket, on their own machine.
+// Package local has what is shared by the drivers whose database is one process on their own machine, reached by a socket.
 package local
 
 import (
@@ -17,7 +17,7 @@ import (
 	"tenure/internal/database"
 )
 
-// Dial refuses a server on another machine, whose process id would name a stranger here.
+// Dial connects to a server, and refuses one on another machine, whose process id would name an unrelated process here.
 func Dial(ctx context.Context, network, address string) (net.Conn, error) {
 	conn, err := new(net.Dialer).DialContext(ctx, network, address)
 	if err != nil {
@@ -30,7 +30,7 @@ func Dial(ctx context.Context, network, address string) (net.Conn, error) {
 	return conn, nil
 }
 
-// A Process is the one that the server was last seen to be. Its start is kept too, since ids are used again.
+// A Process is the process that the server was last seen to be. Its start time is kept too, since ids are used again.
 type Process struct {
 	seen atomic.Pointer[procfs.ProcStat]
 }
@@ -51,7 +51,8 @@ func (p *Process) running() []int {
 	return nil
 }
 
-// Find asks the server for its id only once in each run, so one that hangs can still be killed. Its name must have one of some words.
+// Find returns the server's process id. It calls ask only once in each run of the server, so a server that hangs can still be killed. The
+// process's name must contain one of the words.
 func (p *Process) Find(ask func() (int, error), words ...string) ([]int, error) {
 	if pids := p.running(); pids != nil {
 		return pids, nil
@@ -72,7 +73,8 @@ func (p *Process) Find(ask func() (int, error), words ...string) ([]int, error) 
 	return []int{pid}, nil
 }
 
-// Demote tries until a demotion works, or the server is seen not to run. One that is starting or ending soon answers, or need not.
+// Demote calls try until that works, or the server is seen not to run. A server that is starting will soon answer, and one that is ending
+// needs no demotion.
 func (p *Process) Demote(ctx context.Context, try func() error) error {
 	for began := time.Now(); ; {
 		err := try()

@@ -18,7 +18,8 @@ func (d *driver) Follow(ctx context.Context, holder database.Holder) error {
 		status := v.row("SHOW SLAVE STATUS")
 		pointed := d.followed.Load() == holder.Token && status["Master_Host"] == host && status["Master_Port"] == port
 		follows := pointed && v.receives(status) && !v.isAsAtStart("SERVER_ID") // One that has restarted may share its id with another.
-		// A standby also connects again by itself. So the holder is asked once at each place where its log has come to rest.
+		// A standby also reconnects by itself, and commits may then be left waiting: see releaseCommits. So the holder is checked once at
+		// each place where the standby's log has stopped moving.
 		last, place := d.place, status["Master_Log_File"]+" "+status["Read_Master_Log_Pos"]
 		if d.place = place; follows && (place != last || place == d.released) {
 			return nil
@@ -53,7 +54,8 @@ func (d *driver) pointAt(v *visit, host, port string) error {
 	if err != nil {
 		return fmt.Errorf("the holder's port: %w", err)
 	}
-	// What has been received may be the second copy of a confirmed write, and a change of master throws it away.
+	// What the standby has received may be the only other copy of a confirmed write, and CHANGE MASTER throws it away. So it is applied
+	// first.
 	v.do("STOP SLAVE IO_THREAD")
 	_, _ = d.replay(v), v.apply() // An applier that has stopped gets another try, with the holder's log.
 	if err := d.channel.Acquire(v.ctx, 1); err != nil {
@@ -85,7 +87,8 @@ func (d *driver) pointAt(v *visit, host, port string) error {
 	return v.err
 }
 
-// receives asks for the holder's log file too, since a standby counts as connected before the holder has accepted its position.
+// receives reports whether the standby gets the holder's log. It requires the name of a log file too, since a standby counts as connected
+// before the holder has accepted its position.
 func (v *visit) receives(status map[string]string) bool {
 	return status["Slave_IO_Running"] == "Yes" && status["Slave_SQL_Running"] == "Yes" && status["Master_Log_File"] != "" &&
 		v.status("Rpl_semi_sync_slave_status") == "ON"

@@ -33,7 +33,8 @@ func (d *driver) holderAt(address string) (p *primary, err error) {
 
 func (v *visit) leadsUnder(token uint64) bool { return v.epoch() == token && v.isWritable() }
 
-// awaitWelcome returns once a node may connect. One that did so before the promotion would never answer for the holder's commits.
+// awaitWelcome returns once the holder has been promoted, and the node may connect. A standby that connected before the promotion would
+// never acknowledge the holder's commits.
 func (p *primary) awaitWelcome(ctx context.Context, token uint64, node string) error {
 	wait := func(v *visit) error {
 		for began := time.Now(); !v.leadsUnder(token) && v.err == nil; {
@@ -55,8 +56,9 @@ func (p *primary) awaitWelcome(ctx context.Context, token uint64, node string) e
 	return nil
 }
 
-// releaseCommits answers for what a standby had before it connected. MariaDB answers only for what it is sent afterwards, and a primary
-// with two commits waiting sends nothing more. So both would wait for good, as after a crash between the standby's write and its answer.
+// releaseCommits acknowledges, on a standby's behalf, what it had received before it connected. MariaDB acknowledges only what it is sent
+// afterwards, and a primary with two commits waiting sends nothing more. So both would wait for good, as after a crash between the
+// standby's write and its acknowledgement.
 func (p *primary) releaseCommits(standby *visit, token uint64) error {
 	had := standby.gtids().with(standby.row("SHOW SLAVE STATUS")["Gtid_IO_Pos"])
 	for began, stuck := time.Now(), true; ; {

@@ -10,8 +10,8 @@ import (
 	"tenure/internal/database/local"
 )
 
-// A primary takes any standby's answer, so its accounts say which may connect. Each standby has one of its own, which is not replicated.
-// Under a quorum the primary has only its members'. Otherwise any node creates its own.
+// A primary counts any standby's acknowledgement, so its accounts must say which standbys may connect. Each standby has an account of its
+// own, which is not replicated. Under a quorum the primary has only its members' accounts. Otherwise any node creates its own.
 const userPrefix = "tenure-standby-"
 
 // withAccounts keeps a standby from creating its account while the quorum changes.

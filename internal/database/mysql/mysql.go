@@ -53,7 +53,8 @@ func Open(c database.Config) (database.Database, error) {
 	return &driver{server: s, node: c.Node, shard: c.Shard, channel: semaphore.NewWeighted(1)}, nil
 }
 
-// A bad start is noted in init_slave. That does nothing, lasts until the server restarts, and is seen by the next `tenure hold` too.
+// A server that was started with unsafe settings is noted as such in its variable init_slave. The statement there does nothing, lasts until
+// the server restarts, and is seen by the next `tenure hold` too.
 const startedWritable, startedReceiving = "DO 'it was started without read_only'", "DO 'it was started without skip_slave_start'"
 
 func (d *driver) Verify(ctx context.Context, quorum client.Quorum) error {
@@ -133,8 +134,8 @@ func (d *driver) Position(ctx context.Context, vacant bool) (position client.Pos
 
 func (v *visit) isWritable() bool { return v.is("NOT @@read_only") }
 
-// confirmedPosition is that of a write of our own. The binary log's end will not do, since a crash may roll that back, and then no
-// replica would reach it.
+// confirmedPosition returns the position of a write of our own. The binary log's end will not do, since a crash may roll that back, and
+// then no replica would reach it.
 func (v *visit) confirmedPosition() client.Position {
 	others := v.gtids()
 	v.useNewestID()
@@ -240,7 +241,8 @@ func (v *visit) kill(what, condition string) {
 // forever is thirty years, in milliseconds.
 const forever = 1_000_000_000_000
 
-// setQuorum keeps semi-synchronous replication on even with no quorum, since a standby answers only if that was on when it connected.
+// setQuorum keeps semi-synchronous replication on even with no quorum, since a standby acknowledges writes only if that was on when it
+// connected.
 func (v *visit) setQuorum(quorum client.Quorum) {
 	patience := 0
 	if quorum.Copies > 1 {

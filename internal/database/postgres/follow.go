@@ -77,7 +77,7 @@ func (p *primary) awaitPromotion(ctx context.Context, token uint64) (err error) 
 	return p.conn.QueryRow(ctx, "select pg_read_file($1)", fmt.Sprintf("pg_wal/%08X.history", p.timeline)).Scan(&p.history)
 }
 
-// began is the offset at which the primary's own timeline does.
+// began returns the offset at which the primary's own timeline begins.
 func (p *primary) began() (offset uint64) {
 	for _, e := range p.history.endings() {
 		offset = e.offset
@@ -89,7 +89,8 @@ func needsRebuild(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", database.ErrNeedsRebuild, fmt.Sprintf(format, args...))
 }
 
-// checkDescent refuses what PostgreSQL would not.
+// checkDescent fails unless the primary has the same database as this replica, and a history that continues the replica's. PostgreSQL's own
+// check would let some forks through: see history.go.
 func (d *driver) checkDescent(p *primary) error {
 	c, err := d.server.control()
 	if errors.Is(err, errNoData) {

@@ -14,8 +14,9 @@ import (
 	"tenure/internal/database"
 )
 
-// Position waits for a server that is starting, since it may have been demoted and have the last writes. It does not for a vacancy,
-// when the other replicas would have to wait too, nor if its shutdown has shown where those writes end.
+// Position waits for a server that is starting, since it may have been demoted and have the last writes. There are two exceptions. In a
+// reading for a vacancy, the other replicas would have to wait too. And after an orderly shutdown, it is already known where those writes
+// end.
 func (d *driver) Position(ctx context.Context, vacant bool) (position client.Position, err error) {
 	if final := d.final.Load(); final != nil && !vacant && d.server.isStarting() {
 		return *final, nil

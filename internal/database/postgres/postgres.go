@@ -34,7 +34,7 @@ type driver struct {
 	login  login
 	pool   *pgxpool.Pool
 	server *server
-	// quorum is the one that the leader has been given, and is never nil. changing is held while the server is being told of it.
+	// quorum is the one that the primary has been given, and is never nil. changing is held while the server is being told of it.
 	quorum   atomic.Pointer[client.Quorum]
 	changing sync.Mutex
 	pausing  chan struct{} // It is full while a reading may pause recovery, which another would resume.
@@ -114,7 +114,7 @@ func unsuitable(format string, args ...any) error {
 // plainName matches those that PostgreSQL keeps as they are in an application_name, and that need no escape.
 var plainName = regexp.MustCompile(`^[\w.:/@-]{1,63}$`)
 
-// confirmers are the standbys of which one must have each write. There are none if the leader's own copy is enough.
+// confirmers are the standbys of which one must have each write. There are none if the primary's own copy is enough.
 func (d *driver) confirmers(quorum client.Quorum) []string {
 	others := slices.DeleteFunc(slices.Clone(quorum.Members), func(name string) bool { return name == d.node })
 	if quorum.Copies <= len(quorum.Members)-len(others) {

@@ -56,7 +56,7 @@ func sameFile(a, b string) bool {
 	return err == nil && os.SameFile(first, second)
 }
 
-// owns is true of the server's processes. An id from a file proves nothing after a reboot.
+// owns reports whether a process is one of the server's. An id from a file proves nothing after a reboot.
 func (s *server) owns(pid int) bool {
 	if !sameFile(fmt.Sprintf("/proc/%d/cwd", pid), s.dir) {
 		return false
@@ -70,7 +70,7 @@ func (s *server) lockFile() string {
 	return string(text)
 }
 
-// postmaster is zero if there is none.
+// postmaster returns the id of the server's main process, or zero if there is none.
 func (s *server) postmaster() int {
 	line, _, _ := strings.Cut(s.lockFile(), "\n")
 	if pid, err := strconv.Atoi(line); err == nil && s.owns(pid) {
@@ -125,7 +125,7 @@ func (s *server) control() (c control, err error) {
 	return c, err
 }
 
-// isStandby is for a server that runs. One that has yet to open its control file is what standby.signal will make it.
+// isStandby reports whether a running server is a standby. One that is still starting counts as one if it has standby.signal.
 func (s *server) isStandby() bool {
 	const shutDownInRecovery, inCrashRecovery, inArchiveRecovery = 2, 4, 5
 	if _, err := os.Stat(s.path("standby.signal")); err != nil {
@@ -162,7 +162,8 @@ func (s *server) kill(ctx context.Context) error {
 	return until(ctx, func() (bool, error) { return s.postmaster() != 0 && s.isStandby() || s.killAll() == 0, nil })
 }
 
-// pin has the next start be a standby's. PostgreSQL reads the file only then, and removes it in a promotion.
+// pin makes the server's next start a standby's, by writing standby.signal. PostgreSQL reads that file only at a start, and removes it in a
+// promotion.
 func (s *server) pin() error {
 	if err := os.WriteFile(s.path("standby.signal"), nil, 0o600); err != nil {
 		return err
@@ -277,7 +278,8 @@ func (s *server) receiveFrom(conninfo string) error {
 	return s.configure(settings{"primary_conninfo": conninfo, "synchronous_standby_names": nobody, "wal_retrieve_retry_interval": "200ms", "tenure.node": s.node})
 }
 
-// isBlank goes by the name that receiveFrom stores. A copy or a rewind brings the holder's, and no primary_conninfo.
+// isBlank reports whether the data is missing, or is a copy of another node's. It goes by the node's name that receiveFrom stores: a copy
+// or a rewind brings the holder's name, and an empty primary_conninfo.
 func (s *server) isBlank() bool {
 	if _, err := s.control(); err != nil {
 		return errors.Is(err, errNoData)

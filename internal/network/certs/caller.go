@@ -49,8 +49,8 @@ type Caller struct {
 	Expires time.Time
 	// What bans and the leader go by. It is never changed.
 	Certificate *pb.Certificate
-	// Unscoped is true if another authority than Tenure's has issued the certificate, and has not said which shards it is for.
-	// Tenure's own leaves that out only of certificates from before version 10, for which it asked or warned.
+	// Unscoped is true if another authority than Tenure's has issued the certificate, and has not said which shards it is for. Tenure's own
+	// authority leaves that out only of certificates from before version 10, and it asked or warned when it issued those.
 	Unscoped bool
 }
 
@@ -67,7 +67,7 @@ func CallerOf(state *tls.ConnectionState) (Caller, error) {
 	return ownerOf(state.PeerCertificates[0])
 }
 
-// Proven is CallerOf for a connection that may be in plain text, and then returns nil.
+// Proven is CallerOf for a connection that may be in plain text, in which case it returns nil.
 func Proven(state *tls.ConnectionState) *Caller {
 	caller, err := CallerOf(state)
 	if err != nil {

@@ -13,7 +13,7 @@ type Copy struct {
 	Authorities, Cert, Key []byte
 }
 
-// Copy reads no file.
+// Copy returns the files that are in use, from memory.
 func (s *Store) Copy() Copy {
 	f := s.current.Load().files
 	return Copy{s.dir, f.authorities, f.cert, f.key}

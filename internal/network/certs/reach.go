@@ -6,8 +6,9 @@ import (
 	pb "tenure/api/tenure/v1"
 )
 
-// Authorize refuses a call that is not the caller's to make, and confines any other to the caller's prefixes. Every call from
-// outside goes through it once, at the server that has the caller's connection. What takes the state to tell is left to leader/fence.go.
+// Authorize refuses a call that is not the caller's to make, and confines any other to the caller's prefixes. Every call from outside goes
+// through it once, at the server that has the caller's connection. Checks that need the replicated state are left to
+// core/replica/leader/fence.go.
 func (c Caller) Authorize(call *pb.Call) *pb.Refusal {
 	if refusal := c.May(call); refusal != nil {
 		return refusal
@@ -19,7 +20,8 @@ func (c Caller) Authorize(call *pb.Call) *pb.Refusal {
 	return c.confine(call)
 }
 
-// confine is the table of how far each call reaches. A call that it does not list is refused.
+// confine says, for each call, which shards it reaches, and refuses one that reaches beyond the caller's prefixes. It also refuses a call
+// that it does not list.
 func (c Caller) confine(call *pb.Call) (refusal *pb.Refusal) {
 	switch r := call.Request.(type) {
 	case *pb.Call_Heartbeat, *pb.Call_Leave, *pb.Call_Register, *pb.Call_Deregister, *pb.Call_ListNodes, *pb.Call_Status: // They name no shard.
@@ -91,7 +93,8 @@ func reachEach[T any](c Caller, items []T, shard func(T) string) *pb.Refusal {
 	return nil
 }
 
-// outside cuts the name short, since it has not been validated and may have megabytes.
+// outside makes the refusal of a name beyond the caller's prefixes. It cuts the name short, since that has not been validated and may have
+// megabytes.
 func (c Caller) outside(what, name string) *pb.Refusal {
 	return pb.Refuse(pb.Reason_FORBIDDEN, "the %s %.255q is outside the prefixes of %v, whose certificate is for %v", what, name, c, c.Prefixes())
 }

@@ -93,7 +93,8 @@ func (s *Store) Expires() time.Time { return s.credentials().expires }
 // SetHasPeers has the store pass over files from another authority, for as long as its owner has peers that stay with the present one.
 func (s *Store) SetHasPeers(has bool) { s.hasPeers.Store(has) }
 
-// HoldsBack reports whether the files are being passed over for that alone. They may be the last step of a rotation whose others were not seen.
+// HoldsBack reports whether new files are being passed over only because of SetHasPeers. They may be the last step of a rotation whose
+// other steps this store did not see.
 func (s *Store) HoldsBack() bool {
 	s.credentials()
 	return s.holdsBack.Load()
@@ -162,8 +163,8 @@ func baseConfig() *tls.Config {
 	}
 }
 
-// credentials returns the newest that are whole. One handshake at a time looks for newer, and the
-// others do not wait for its disk.
+// credentials returns the newest credentials that are whole. One handshake at a time looks on the disk for newer ones, and the others do
+// not wait for it.
 func (s *Store) credentials() *credentials {
 	if s.rereading.TryLock() {
 		defer s.rereading.Unlock()
@@ -219,7 +220,8 @@ func (c Caller) mayReplace(old Caller) error {
 	return nil
 }
 
-// mayFollow refuses files that are no step of a rotation, each of which leaves one side trusting the other.
+// mayFollow refuses new files that are not a step in a rotation of authorities. After any such step, the old files trust the new
+// certificate, or the new files trust the old one.
 func (c *credentials) mayFollow(old *credentials) error {
 	if time.Now().Before(old.expires) && !old.trusts(c) && !c.trusts(old) {
 		return fmt.Errorf("%s is from another authority, and %s lacks the one in use; they will be taken up once most servers have such files", CertFile, AuthorityFile)
@@ -337,8 +339,9 @@ func (c *credentials) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage) 
 	return ownerOf(chain[0])
 }
 
-// pathsUp checks no signature with a key that our authorities have not vouched for. Left to itself, package x509 works
-// upwards, and tries every key that a stranger offers for its issuer's, however many and however costly they are.
+// pathsUp returns the paths from a chain to our authorities. It checks no signature with a key that those have not vouched for. Left to
+// itself, package x509 works upwards, and tries every key that a stranger offers for its issuer's, however many and however costly they
+// are.
 func (c *credentials) pathsUp(chain []*x509.Certificate, usage x509.ExtKeyUsage) ([][]*x509.Certificate, error) {
 	switch {
 	case len(chain) == 0:

@@ -26,7 +26,7 @@ type verdicts struct {
 	until map[question]validity
 }
 
-// ask relies on each certificate's beginning with its own length.
+// ask digests its arguments. It needs no separators, since each certificate begins with its own length.
 func ask(authorities []byte, usage x509.ExtKeyUsage, chain []*x509.Certificate) (q question) {
 	trusted := sha256.Sum256(authorities)
 	h := sha256.New()

@@ -77,7 +77,8 @@ func inTurn[T any](ctx context.Context, m *Machine, name string, query func(ctx 
 	}
 }
 
-// check holds a guess to the answer. It does so for one guess at a time, or queries would pile up at a dead name server.
+// check compares a guess with the default resolver's answer, once that comes. It checks one guess at a time, or queries would pile up at a
+// dead name server.
 func check[T any](m *Machine, name, guess string, answer <-chan result[T], abandon func()) {
 	if _, busy := m.checking.LoadOrStore(name, nil); busy {
 		abandon()

@@ -76,7 +76,7 @@ func (c *conn) Write(b []byte) (int, error) {
 
 func (c *conn) offerTo(fd uintptr) (done bool) {
 	n, _ := nonblock.Write(int(fd), c.offered)
-	nonblock.DelayAcks(int(fd)) // The answer's may then go with the next write.
+	nonblock.DelayAcks(int(fd)) // Our acknowledgement of the answer may then go with the next write.
 	c.offered = c.offered[n:]
 	return true
 }

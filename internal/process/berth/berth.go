@@ -1,5 +1,6 @@
-// Package berth gives a node the number by which it sponsors leases. Only one process has a berth at a time, and the next on the same
-// disk has the same one. So the next may retract what its predecessor has promised. See journal/leases/failsafe.md.
+// Package berth gives a node its berth, the number that identifies it as a sponsor under the failsafe. Only one process has a berth at a
+// time, and the next process on the same disk gets the same one. So that process may retract what its predecessor has promised. See
+// journal/leases/failsafe.md.
 package berth
 
 import (
@@ -76,8 +77,8 @@ func (b *Berth) save(text []byte) error {
 	return errors.Join(err, b.file.Sync(), dir.Sync())
 }
 
-// Leave is for a node that will neither ask nor promise again. It does not leave the unlocking to Close, since a child that is being
-// started has a copy of the descriptor.
+// Leave gives the berth up, for a node that will neither ask nor promise again. It unlocks the file explicitly: closing it would not be
+// enough, since a child that is being started has a copy of the descriptor.
 func (b *Berth) Leave() {
 	_ = syscall.Flock(int(b.file.Fd()), syscall.LOCK_UN) // If it fails, closing the file does the same.
 	b.file.Close()

@@ -41,7 +41,7 @@ const startTimeout = 30 * time.Second
 // IsOne reports whether a process with this command line is an exit watcher, and so should call Await.
 func IsOne(args []string) bool { return len(args) == 2 && args[1] == argument }
 
-// A Watcher is the watched process's end of one.
+// A Watcher is the watched process's handle on its exit watcher.
 type Watcher struct {
 	process *os.Process
 	input   io.WriteCloser
@@ -129,8 +129,8 @@ func (c *Watcher) Tell(instructions any) {
 // Exited delivers, once, how the exit watcher ended.
 func (c *Watcher) Exited() <-chan error { return c.exited }
 
-// Await is the exit watcher's own end. It returns the last instructions once the process that started it is proven dead.
-// It shows each to prepare as it comes.
+// Await is what the exit watcher itself runs. It returns the last instructions once the process that started it is proven dead. It shows
+// each set of instructions to prepare as it comes.
 func Await[T any](input io.Reader, prepare func(T)) (last T, err error) {
 	if err := closeStrays(); err != nil {
 		return last, fmt.Errorf("close inherited files: %w", err)

@@ -106,7 +106,7 @@ func awaitHangup(pipe int) error { return poll(pipe, unix.POLLHUP, pb.MaxTTL) }
 
 const forEver = -time.Millisecond
 
-// poll takes nothing for the event but the event: not a timeout, and not a descriptor that is in error.
+// poll returns nil only if the descriptor has the event. A timeout, or a descriptor that is in error, must never pass for it.
 func poll(fd int, event int16, timeout time.Duration) error {
 	for {
 		polled := []unix.PollFd{{Fd: int32(fd), Events: event}}

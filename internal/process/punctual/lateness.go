@@ -31,7 +31,7 @@ type reading struct {
 // Lateness is the worst of the last few seconds.
 func (m *Meter) Lateness() time.Duration { return time.Duration(m.worst.Load()) }
 
-// Ticks is the package's, and measures them.
+// Ticks is the function Ticks, and also measures how late each tick is.
 func (m *Meter) Ticks(ctx context.Context, period time.Duration) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		m.last = reading{time.Now(), cpuTime()}

@@ -1,6 +1,6 @@
 // Package reaper does the duty of a container's first process, which inherits every orphan there and must wait for each.
 //
-// A program cannot wait for any child while os/exec waits for particular ones. So the process that has the duty does nothing else, and
+// A program cannot wait for just any child while os/exec waits for particular ones. So the process that has the duty does nothing else, and
 // runs the program again as its child.
 package reaper
 
@@ -17,9 +17,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Interpose must be called before the program starts any process. It returns nil at once unless this process inherits children.
-// Otherwise it runs the program again, passes SIGHUP on, sends that SIGTERM when ctx ends, and exits as that does.
-// If this process is killed, so is that.
+// Interpose must be called before the program starts any process. It returns nil at once unless this process inherits children. Otherwise
+// it runs the program again as a child, passes SIGHUP on, sends the child SIGTERM when ctx ends, and exits as the child does. If this
+// process is killed, so is the child.
 func Interpose(ctx context.Context) error {
 	if !inheritsChildren() {
 		return nil

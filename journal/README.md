@@ -181,6 +181,7 @@ Older entries use older names: *desk* is now the dispatcher, *office* the leader
 | [unreleased-work](code/unreleased-work.md) | which features are in the history and not in the tree, and why | a record |  |
 | [old-rules](code/old-rules.md) | old rules live in one place, for replay only | stands | a condition in each function, `404742ec` |
 | [architecture-in-detail](code/architecture-in-detail.md) | each mechanism, with its timings and bounds | a record |  |
+| [a-fresh-reader](code/a-fresh-reader.md) | what a model that had never seen the tree got wrong from the README onwards, and what was mended | a record |  |
 | [words](code/words.md) | the longer glossary, which older entries use | a record |  |
 | [earlier-changes](code/earlier-changes.md) | the long changelog, up to version 10 | a record |  |
 

@@ -141,6 +141,13 @@ The work while the ttl runs down is five times that of the expiry, and must fit 
 `verify/sim/outages` broke nothing in 3,000 seeds, which had 32,000 grants, 199,000 extensions that only promises allowed, 276 needed words and 305 accepted losses.
 Each of 30 planted bugs is caught by a story or by a test of the holder's rule. The first 40 seeds of the search catch 15 of them. They miss all that concern a change of sponsors or a revocation's revision, which need two messages to pass each other.
 
+## What real processes showed
+
+Three servers and three `tenure hold`s were taken through outages beside a reload of the shards file, a failed check, a pause, a drain, moves, bans, a restore and a forgotten sponsor. No shard had two holders.
+
+- **A revocation just before an outage stops its holder's other shards too.** A fence is for a whole incarnation, and the other leases get past it only at their next renewal. The window is one heartbeat, and they resume with the same tokens.
+- A shard that waited for the operator's word [was in no list](../bugs/stuck-shard-is-not-listed.md). `node forget` and `lease retire --force` still wait for such a lease without saying why it will not run out.
+
 ## Rejected
 
 Those that give two holders were run, as was the second. The rest were reasoned.

@@ -235,7 +235,7 @@ func (n *Node) lead(l *Lease) {
 	if n.cfg.Margin != NoMargin {
 		returned := make(chan struct{})
 		defer close(returned)
-		defer context.AfterFunc(l.Context(), func() { n.watchForOverrun(l, returned) })()
+		defer context.AfterFunc(l.Context(), func() { n.cfg.watchForOverrun(l, returned) })()
 	}
 	n.cfg.OnLease(l)
 }

@@ -18,7 +18,6 @@ import (
 	"tenure/internal/core/mono"
 	"tenure/internal/core/timing"
 	"tenure/internal/process/mailbox"
-	"tenure/internal/process/vmclock"
 )
 
 // A Node is one process of a database node, known to the cluster. It is safe for concurrent use.
@@ -33,14 +32,13 @@ type Node struct {
 	end          context.CancelCauseFunc
 	lastMoment   context.Context // Ends when Close has no more time for last positions.
 	atLastMoment context.CancelFunc
-	generation   *vmclock.Generation
-	bornIn       uint64 // The reading of generation before the Node registered. See resumed.
-	file         *stateFile
-	stamps       *stampFile
-	readings     readings
-	crowd        crowd
-	reshaped     mailbox.Bell   // Rung when servers has changed.
-	exitWatcher  sync.WaitGroup // Waits until the Node has ended and its exit watcher has gone.
+	birth
+	file        *stateFile
+	stamps      *stampFile
+	readings    readings
+	crowd       crowd
+	reshaped    mailbox.Bell   // Rung when servers has changed.
+	exitWatcher sync.WaitGroup // Waits until the Node has ended and its exit watcher has gone.
 
 	kept    atomic.Int64 // The deadline of the Leases that share one.
 	strayed atomic.Bool  // Held has ended one of them.

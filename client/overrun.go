@@ -20,7 +20,7 @@ func Die(*Lease) {
 
 // watchForOverrun is called when a Lease has ended. It sounds the alarm if the Lease's time runs out before its
 // holder has said that it has stopped, by Release or by returning from OnLease.
-func (n *Node) watchForOverrun(l *Lease, returned <-chan struct{}) {
+func (c *Config) watchForOverrun(l *Lease, returned <-chan struct{}) {
 	for l.Remaining() > 0 {
 		select {
 		case <-time.After(l.Remaining()):
@@ -40,14 +40,14 @@ func (n *Node) watchForOverrun(l *Lease, returned <-chan struct{}) {
 	logged := make(chan struct{})
 	go func() {
 		defer close(logged)
-		n.cfg.Cluster.log().Error("OnLease is still running and its lease has no time left, so the shard may have two leaders",
-			"node", n.cfg.Name, "shard", l.shard, "token", l.Token(), "margin", n.cfg.Margin, "ended", l.Err())
+		c.Cluster.log().Error("OnLease is still running and its lease has no time left, so the shard may have two leaders",
+			"node", c.Name, "shard", l.shard, "token", l.Token(), "margin", c.Margin, "ended", l.Err())
 	}()
 	select {
 	case <-logged:
 	case <-time.After(overrunLogTime):
 	}
-	if n.cfg.OnOverrun != nil {
-		n.cfg.OnOverrun(l)
+	if c.OnOverrun != nil {
+		c.OnOverrun(l)
 	}
 }

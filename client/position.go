@@ -28,13 +28,13 @@ type vacancyKey struct{}
 func ForVacancy(ctx context.Context) bool { return ctx.Value(vacancyKey{}) != nil }
 
 // read asks the application about a replica.
-func (n *Node) read(ctx context.Context, shard string) holder.Reading {
-	position, err := n.cfg.progress(ctx, shard)
+func (c *Config) read(ctx context.Context, shard string) holder.Reading {
+	position, err := c.progress(ctx, shard)
 	none := errors.Is(err, ErrNoPosition)
 	return holder.Reading{
 		Position: position.Offset, Unsure: position.Unsure, Epoch: position.Epoch,
-		HasEpoch: !position.Bare, Ordered: position.Bare && n.cfg.Ordered, OwnsQuorum: n.cfg.OwnsQuorums,
-		None: none, Failed: err != nil && !none, Down: errors.Is(err, ErrReplicaDown), Following: n.cfg.Leading != nil && !n.cfg.Leading(shard),
+		HasEpoch: !position.Bare, Ordered: position.Bare && c.Ordered, OwnsQuorum: c.OwnsQuorums,
+		None: none, Failed: err != nil && !none, Down: errors.Is(err, ErrReplicaDown), Following: c.Leading != nil && !c.Leading(shard),
 	}
 }
 
@@ -46,7 +46,7 @@ func (n *Node) readUnlessHung(ctx context.Context, shard string, answer func(hol
 		cancel(context.DeadlineExceeded)
 		hung()
 	})
-	if reading := n.read(ctx, shard); n.readings.end(ours) {
+	if reading := n.cfg.read(ctx, shard); n.readings.end(ours) {
 		answer(reading)
 	}
 }
@@ -63,7 +63,7 @@ func (n *Node) answerCanvass(now Instant, shards []string) {
 			ctx = vacancy
 		}
 		if n.cfg.Tuning.Inline {
-			n.core.Answer(shard, n.read(ctx, shard))
+			n.core.Answer(shard, n.cfg.read(ctx, shard))
 		} else {
 			readings = append(readings, func() { n.bid(ctx, shard) })
 		}
@@ -107,7 +107,7 @@ func (n *Node) tellLastPositions(ctx context.Context, tokens ...holder.Token) {
 			switch g := n.grants[token]; {
 			case g == nil:
 			case n.cfg.Tuning.Inline:
-				n.core.TellLast(token, n.read(ctx, g.shard))
+				n.core.TellLast(token, n.cfg.read(ctx, g.shard))
 			default:
 				if g.lastRead == nil {
 					g.lastRead = make(chan struct{})

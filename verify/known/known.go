@@ -38,9 +38,6 @@ func Assumption(t testing.TB, name string) *Mark {
 	return mark(t, name, t.Errorf, "%s does no harm any more: if it need not be assumed, take it out of docs/guarantees.md and journal/consensus/assumptions.md")
 }
 
-// SometimesAssumption is Assumption for a test that depends on chance or on real time.
-func SometimesAssumption(t testing.TB, name string) *Mark { return Sometimes(t, name) }
-
 // Limit marks a test that goes beyond a limit which the manual states, to show what that costs. The test fails if it costs nothing.
 func Limit(t testing.TB, name string) *Mark {
 	return mark(t, name, t.Errorf, "%s is no limit any more: remove this mark, and what the manual says of it")

@@ -13,7 +13,7 @@ func TestEachExpectedFailureIsAKnownIssue(t *testing.T) {
 }
 
 func TestEachBrokenAssumptionHasAProof(t *testing.T) {
-	eachMarkIsListed(t, "Assumption|SometimesAssumption", "\n## NAME\n", "journal/consensus/assumptions.md")
+	eachMarkIsListed(t, "Assumption", "\n## NAME\n", "journal/consensus/assumptions.md")
 }
 
 func TestEachLimitIsInTheManual(t *testing.T) {

@@ -63,7 +63,7 @@ func (f *fleet) fill(positions ...uint64) (holder string) {
 }
 
 func (f *fleet) explain() *pb.Lease {
-	return f.chooser.Explain(f.now, &pb.GetLeaseRequest{Shard: "a", Explain: true})
+	return f.chooser.Explainer().Explain(f.now, &pb.GetLeaseRequest{Shard: "a", Explain: true})
 }
 
 func (f *fleet) releaseAs(why pb.ReleaseRequest_Why) {
@@ -357,7 +357,7 @@ func TestAShardWhosePromotionHangsCountsAsUnled(t *testing.T) {
 			f.send("n1", &pb.BidRequest_Bid{Decline: true, Following: following})
 			f.run(probeEvery)
 		}
-		if f.chooser.Progress(f.now).Unled != wantUnled || len(f.chooser.SomeUnled(f.now)) != wantUnled || (f.explain().WhyUnled != "") != (wantUnled > 0) {
+		if f.chooser.Progress(f.now).Unled != wantUnled || len(f.chooser.Explainer().SomeUnled(f.now)) != wantUnled || (f.explain().WhyUnled != "") != (wantUnled > 0) {
 			t.Fatalf("at %v: %v", f.now.Sub(0), f.explain())
 		}
 	}

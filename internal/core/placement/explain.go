@@ -14,8 +14,14 @@ import (
 	"tenure/internal/core/succession"
 )
 
+// An Explainer says why a shard is unled or at risk. It reads a Chooser, and may have it ask a node for news. No choice of a holder calls it.
+type Explainer struct{ *Chooser }
+
+// Explainer returns the Chooser's.
+func (c *Chooser) Explainer() Explainer { return Explainer{c} }
+
 // Explain describes a shard. If it counts as unled, or in any case if asked, it adds the candidates and what keeps it from being led.
-func (c *Chooser) Explain(now mono.Instant, r *pb.GetLeaseRequest) *pb.Lease {
+func (c Explainer) Explain(now mono.Instant, r *pb.GetLeaseRequest) *pb.Lease {
 	id := c.leaderState.ShardNamed(r.Shard)
 	s, l, why := c.leaderState.Shard(id), c.leaderState.Lease(r.Shard), c.whyUnled(now, id)
 	l.Promoting = r.AskHolder && s.Token != 0 && c.askReign(now, id, 0) != led
@@ -46,7 +52,7 @@ func (c *Chooser) Explain(now mono.Instant, r *pb.GetLeaseRequest) *pb.Lease {
 	return l
 }
 
-func (c *Chooser) describe(now mono.Instant, id lease.ShardID, candidate lease.Candidate) *pb.Lease_Candidate {
+func (c Explainer) describe(now mono.Instant, id lease.ShardID, candidate lease.Candidate) *pb.Lease_Candidate {
 	s, record, n := c.leaderState.Shard(id), c.leaderState.Record(id), c.leaderState.Node(candidate.Node)
 	described := &pb.Lease_Candidate{
 		Node: n.Name, Live: c.leaderState.Glance(now, n.ID).Live, Failures: uint32(c.trouble(id).by(n.ID).count),
@@ -78,7 +84,7 @@ func (c *Chooser) describe(now mono.Instant, id lease.ShardID, candidate lease.C
 	return described
 }
 
-func (c *Chooser) lastHolder(s *lease.Shard, f *pb.Failover) string {
+func (c Explainer) lastHolder(s *lease.Shard, f *pb.Failover) string {
 	if last := c.leaderState.LastHolder(s); s.Token == 0 && last != 0 {
 		return c.leaderState.Node(last).Name
 	}
@@ -86,12 +92,12 @@ func (c *Chooser) lastHolder(s *lease.Shard, f *pb.Failover) string {
 }
 
 // HeldAreLed reports whether only vacant shards count as unled.
-func (c *Chooser) HeldAreLed(now mono.Instant) bool {
+func (c Explainer) HeldAreLed(now mono.Instant) bool {
 	return len(c.troubles.restless)+len(c.promotions.overdue) == 0 && c.leaderState.Unusable(now) == 0 && len(c.leaderState.Pauses(now)) == 0
 }
 
 // Unled describes a shard that counts as unled and has the prefix, and returns nil for any other.
-func (c *Chooser) Unled(now mono.Instant, id lease.ShardID, prefix string) *pb.Lease {
+func (c Explainer) Unled(now mono.Instant, id lease.ShardID, prefix string) *pb.Lease {
 	s := c.leaderState.Shard(id)
 	if s.Token == 0 && !s.Vacant() && !c.expectsHolder(now, id) && c.leaderState.StrandedBy(s) == nil ||
 		s.Token != 0 && c.whyUnled(now, id) == "" || !strings.HasPrefix(s.Name, prefix) {
@@ -119,7 +125,7 @@ func (v *vacancy) reading(n lease.NodeID) succession.Reading {
 }
 
 // SomeUnled names a few of the shards that are vacant or restless, or whose promotion is overdue.
-func (c *Chooser) SomeUnled(now mono.Instant) (some []*pb.StatusResponse_Unled) {
+func (c Explainer) SomeUnled(now mono.Instant) (some []*pb.StatusResponse_Unled) {
 	ids := append(c.vacancies.first(few), c.dormant.all.first(min(few, c.dormant.all.count))...)
 	if c.auctions.vacant > 0 {
 		ids = append(ids, slices.DeleteFunc(c.auctions.first(few), func(id lease.ShardID) bool { return c.auctions.at(id).stage == prepared })...)
@@ -135,7 +141,7 @@ func (c *Chooser) SomeUnled(now mono.Instant) (some []*pb.StatusResponse_Unled) 
 	return some
 }
 
-func (c *Chooser) whyUnled(now mono.Instant, id lease.ShardID) string {
+func (c Explainer) whyUnled(now mono.Instant, id lease.ShardID) string {
 	s := c.leaderState.Shard(id)
 	switch holder := c.leaderState.Node(s.Holder); {
 	case s.Token == 0:
@@ -155,7 +161,7 @@ func (c *Chooser) whyUnled(now mono.Instant, id lease.ShardID) string {
 }
 
 // whyVacant gives the lasting reason before the passing one, since a canvass that fails is begun again and again.
-func (c *Chooser) whyVacant(now mono.Instant, id lease.ShardID) string {
+func (c Explainer) whyVacant(now mono.Instant, id lease.ShardID) string {
 	switch s, v, t := c.leaderState.Shard(id), c.vacancies.at(id), c.trouble(id); {
 	case c.leaderState.PinnedTo(s) != 0 && !c.hasOther(now, s):
 		pause := c.leaderState.PauseOf(now, s)
@@ -205,7 +211,7 @@ func (c *Chooser) whyVacant(now mono.Instant, id lease.ShardID) string {
 const beingAsked = "its candidates are being asked how far they have got"
 
 // WhyReserved ends a sentence about a vacant shard that a node has asked for, and may not have.
-func (c *Chooser) WhyReserved(now mono.Instant, id lease.ShardID, n lease.NodeID) string {
+func (c Explainer) WhyReserved(now mono.Instant, id lease.ShardID, n lease.NodeID) string {
 	switch s, record := c.leaderState.Shard(id), c.leaderState.Record(id); {
 	case c.forbidden(s, n):
 		return "has a policy that forbids this node's zone"
@@ -219,7 +225,7 @@ func (c *Chooser) WhyReserved(now mono.Instant, id lease.ShardID, n lease.NodeID
 }
 
 // whyRuledOut puts the rule's verdict into words.
-func (c *Chooser) whyRuledOut(now mono.Instant, v *vacancy) string {
+func (c Explainer) whyRuledOut(now mono.Instant, v *vacancy) string {
 	const orAccept = ", or accept the loss with `tenure lease move --accept-loss`"
 	s, record, node := c.leaderState.Shard(v.shard), c.leaderState.Record(v.shard), v.verdict.Node
 	switch lag := c.ballotOf(now, v, nil, nil).Lag; v.verdict.Why {
@@ -256,7 +262,7 @@ func (c *Chooser) whyRuledOut(now mono.Instant, v *vacancy) string {
 }
 
 // whyNoQuorum names the members that have not answered, and those whose answers count only if all have.
-func (c *Chooser) whyNoQuorum(v *vacancy, record *succession.Record) string {
+func (c Explainer) whyNoQuorum(v *vacancy, record *succession.Record) string {
 	var missing, restarted []string
 	var bids []bid
 	if v.lastBids != nil {

@@ -229,12 +229,12 @@ func TestAWordEndsAMark(t *testing.T) {
 			f.told = nil
 			f.restart("n1")
 			f.run(2 * probeEvery)
-			if risks := f.chooser.Risks(); risks.Shards != 1 || !strings.Contains(risks.Some[0].Why, "tenure node rebuilt n1") || !slices.Equal(risks.BarePrefixes, []string{"a"}) {
+			if risks := f.chooser.Explainer().Risks(); risks.Shards != 1 || !strings.Contains(risks.Some[0].Why, "tenure node rebuilt n1") || !slices.Equal(risks.BarePrefixes, []string{"a"}) {
 				t.Errorf("the operator is told of %v", risks)
 			}
 			word(f)
-			if f.answer(time.Second); f.chooser.Risks().Shards != 0 {
-				t.Errorf("the operator is still told of %v", f.chooser.Risks())
+			if f.answer(time.Second); f.chooser.Explainer().Risks().Shards != 0 {
+				t.Errorf("the operator is still told of %v", f.chooser.Explainer().Risks())
 			}
 			f.proveDead("n2")
 			f.goesTo("n1", time.Second, 60, mute, 50)

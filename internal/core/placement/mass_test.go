@@ -109,7 +109,7 @@ func TestAFleetThatRestartsIsAuctionedWithFewCallsAndThenReadAfresh(t *testing.T
 	const nodes, shards = 600, 30_000
 	f := darkFleet(nodes, shards)
 	f.within(t, 5*time.Second, "the expiry", func() bool { return f.leaderState.Leases() == 0 })
-	if p := f.chooser.Progress(f.now); p.Unled != shards || f.chooser.vacancies.count > 0 || len(f.chooser.SomeUnled(f.now)) == 0 {
+	if p := f.chooser.Progress(f.now); p.Unled != shards || f.chooser.vacancies.count > 0 || len(f.chooser.Explainer().SomeUnled(f.now)) == 0 {
 		t.Fatalf("%d shards count as unled, and %d have vacancies", p.Unled, f.chooser.vacancies.count)
 	}
 	f.wait(5 * time.Second)
@@ -132,12 +132,12 @@ func TestAShardWhoseMemberStaysAwayFromACrowdSaysSoAndHasAForcedSuccessor(t *tes
 	f.wait(5 * time.Second)
 	f.restart(nodes-1, time.Second)
 	missing := f.leaderState.Nodes()[nodes-1]
-	if why := f.chooser.whyUnled(f.now, missing.Stands[0]); !strings.Contains(why, "coming back") {
+	if why := f.chooser.Explainer().whyUnled(f.now, missing.Stands[0]); !strings.Contains(why, "coming back") {
 		t.Errorf("while the crowd returns, %s", why)
 	}
 	f.within(t, returnGap+time.Second, "the explanation", func() bool {
 		return !slices.ContainsFunc(missing.Stands, func(id lease.ShardID) bool {
-			return !strings.Contains(f.chooser.whyUnled(f.now, id), "it waits for "+missing.Name) || f.chooser.ForcedSuccessor(f.now, id) == ""
+			return !strings.Contains(f.chooser.Explainer().whyUnled(f.now, id), "it waits for "+missing.Name) || f.chooser.ForcedSuccessor(f.now, id) == ""
 		})
 	})
 	if unled := f.chooser.Progress(f.now).Unled; unled != len(missing.Stands) || f.leaderState.Leases() != shards-unled {

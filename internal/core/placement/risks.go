@@ -46,7 +46,7 @@ func (c *Chooser) noteLife(n *node, live bool) {
 }
 
 // Risks returns the last count, or nil if there has been none.
-func (c *Chooser) Risks() *pb.Risks { return c.risks.last }
+func (c Explainer) Risks() *pb.Risks { return c.risks.last }
 
 func (c *Chooser) countRisks(now mono.Instant) {
 	r := &c.risks
@@ -113,7 +113,7 @@ func (c *Chooser) barePrefix(id lease.ShardID) string {
 var conditions = [...]string{pb.Replica_DOWN: "down", pb.Replica_NEEDS_REBUILD: "in need of a rebuild", pb.Replica_BEHIND: "behind"}
 
 // WhyUnfit returns the condition for which a standby stands as unfit, if its node has given one.
-func (c *Chooser) WhyUnfit(shard, node string) string {
+func (c Explainer) WhyUnfit(shard, node string) string {
 	s, n := c.leaderState.Shard(c.leaderState.ShardNamed(shard)), c.leaderState.NodeNamed(node)
 	if n == nil || n.ID == s.Holder || s.Candidate(n.ID) == nil || !s.Candidate(n.ID).Unfit {
 		return ""
@@ -139,7 +139,7 @@ func (c *Chooser) describeAiling(now mono.Instant, id lease.ShardID) (all []stri
 }
 
 // WhyAtRisk says why one more failure would stop a led shard, if it would.
-func (c *Chooser) WhyAtRisk(now mono.Instant, id lease.ShardID) string {
+func (c Explainer) WhyAtRisk(now mono.Instant, id lease.ShardID) string {
 	if risk := c.riskOf(now, id); risk != nil {
 		return risk()
 	}

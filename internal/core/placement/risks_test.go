@@ -8,8 +8,8 @@ import (
 func TestRisksAreCountedAgainOnlyOnceSomethingHasChanged(t *testing.T) {
 	f := synchronous(t)
 	f.run(5 * time.Second)
-	last := f.chooser.Risks()
-	if f.run(time.Minute); f.chooser.Risks() != last {
+	last := f.chooser.Explainer().Risks()
+	if f.run(time.Minute); f.chooser.Explainer().Risks() != last {
 		t.Error("they are counted at rest")
 	}
 	f.silent = []string{"n3"}

@@ -154,7 +154,7 @@ func (c *Chooser) pruneInquiry(now mono.Instant, id lease.ShardID) *inquiry {
 }
 
 // inquire asks each live replica of a led shard for its position, for an operator.
-func (c *Chooser) inquire(now mono.Instant, id lease.ShardID) {
+func (c Explainer) inquire(now mono.Instant, id lease.ShardID) {
 	s, q := c.leaderState.Shard(id), c.inquiries[id]
 	if s.Token == 0 || !c.canLag(id) || q != nil && now.Sub(q.askedAt) < probeEvery {
 		return

@@ -21,7 +21,7 @@ func (f *fleet) reports(node string, condition pb.Replica_Condition) {
 func (f *fleet) shows(degraded, atRisk string) {
 	f.t.Helper()
 	f.run(2 * risksRest)
-	l, sum := f.explain(), f.chooser.Risks()
+	l, sum := f.explain(), f.chooser.Explainer().Risks()
 	if l.WhyDegraded != degraded || !strings.Contains(l.WhyAtRisk, atRisk) || (l.WhyAtRisk == "") != (atRisk == "") ||
 		(sum.Degraded == 0) != (degraded == "") || (sum.Shards == 0) != (atRisk == "") {
 		f.t.Fatalf("want %q and %q: %v; %v", degraded, atRisk, l, sum)
@@ -36,7 +36,7 @@ func TestWhatNodesSayOfTheirStandbysCostsNoQuestionAndOutlastsAnElection(t *test
 	f.reports("n3", pb.Replica_BEHIND)
 	f.elect()
 	f.shows("n2 is down, n3 is behind", "no standby is ready")
-	if sum := f.chooser.Risks(); sum.Down != 1 || sum.Behind != 1 || sum.NeedsRebuild != 0 {
+	if sum := f.chooser.Explainer().Risks(); sum.Down != 1 || sum.Behind != 1 || sum.NeedsRebuild != 0 {
 		t.Error(sum)
 	}
 	f.reports("n2", 0)
@@ -113,10 +113,10 @@ func TestAnOperatorIsShownThePositionsOfALedShard(t *testing.T) {
 	f.run(2 * probeEvery)
 	f.told = nil
 	ask := &pb.GetLeaseRequest{Shard: "a", Explain: true, AskPositions: true}
-	f.chooser.Explain(f.now, ask)
+	f.chooser.Explainer().Explain(f.now, ask)
 	f.expect("n1 canvass a", "n2 canvass a", "n3 canvass a")
 	f.answer(tick, 50, 40, mute)
-	c := f.chooser.Explain(f.now, ask).Candidates
+	c := f.chooser.Explainer().Explain(f.now, ask).Candidates
 	if c[0].GetPosition() != 50 || c[1].GetPosition() != 40 || c[1].Asked || !c[2].Asked {
 		t.Error(c)
 	}
@@ -131,7 +131,7 @@ func (f *fleet) whyNotStop(keep int, nodes ...string) string {
 	for _, node := range nodes {
 		stop.Nodes[f.leaderState.NodeNamed(node).ID] = true
 	}
-	return f.chooser.WhyNotStop(f.now, f.leaderState.ShardNamed("a"), stop)
+	return f.chooser.Explainer().WhyNotStop(f.now, f.leaderState.ShardNamed("a"), stop)
 }
 
 func TestWhichNodesCanStop(t *testing.T) {

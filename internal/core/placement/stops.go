@@ -17,7 +17,7 @@ type Stop struct {
 }
 
 // WhyNotStop says what the stop would do to a shard, or nothing if that is safe. It goes by what is known, and asks nobody.
-func (c *Chooser) WhyNotStop(now mono.Instant, id lease.ShardID, stop Stop) string {
+func (c Explainer) WhyNotStop(now mono.Instant, id lease.ShardID, stop Stop) string {
 	s, record := c.leaderState.Shard(id), c.leaderState.Record(id)
 	losesHolder := s.Token != 0 && stop.Nodes[s.Holder] && c.leaderState.Glance(now, s.Holder).Live
 	concerned, awaited := losesHolder, lease.NodeID(0)

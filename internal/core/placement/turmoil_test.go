@@ -196,7 +196,7 @@ func (u *turmoil) award(o *Offer) {
 		u.won++
 		s := u.leaderState.Shard(u.leaderState.ShardNamed(shard))
 		if s.Token != 0 || s.Successor != 0 || u.leaderState.Moving(shard) || u.leaderState.Draining(n) || !u.chooser.Eligible(u.now, s, s.Candidate(n.ID)) {
-			u.t.Fatalf("%s is awarded %v", n.Name, u.chooser.Explain(u.now, &pb.GetLeaseRequest{Shard: shard, Explain: true}))
+			u.t.Fatalf("%s is awarded %v", n.Name, u.chooser.Explainer().Explain(u.now, &pb.GetLeaseRequest{Shard: shard, Explain: true}))
 		}
 		for i, rival := range s.Candidates {
 			if name := u.leaderState.NameOf(rival.Node); u.chooser.hasSay(u.now, s, &s.Candidates[i]) && u.offsets[[2]string{shard, name}] > u.offsets[[2]string{shard, n.Name}] {
@@ -286,7 +286,7 @@ func TestAuctionsKeepTheRuleAndComeToRestWhateverBefallsThem(t *testing.T) {
 			}
 			u.runFor(15 * time.Second)
 			for _, shard := range turmoilShards {
-				if l := u.chooser.Explain(u.now, &pb.GetLeaseRequest{Shard: shard, Explain: true}); l.Token == 0 {
+				if l := u.chooser.Explainer().Explain(u.now, &pb.GetLeaseRequest{Shard: shard, Explain: true}); l.Token == 0 {
 					t.Errorf("a shard stays unled: %v", l)
 				}
 			}

@@ -232,7 +232,7 @@ func TestAPausedHolderIsExpectedOnlyWhileItMayBeRestarting(t *testing.T) {
 	f := held(t)
 	expected := func(want bool) {
 		t.Helper()
-		if l := f.chooser.Unled(f.now, f.leaderState.ShardNamed("a"), ""); l.GetHolderExpected() != want {
+		if l := f.chooser.Explainer().Unled(f.now, f.leaderState.ShardNamed("a"), ""); l.GetHolderExpected() != want {
 			t.Fatalf("at %v: %v", f.now.Sub(0), l)
 		}
 	}

@@ -106,7 +106,7 @@ func (d *Dir) HoldsNothing() bool {
 }
 
 // holdsNothing reports whether data/, which is not open, is known to have neither a state nor an entry.
-func (d *Dir) holdsNothing() (bool, error) {
+func (d *dirFiles) holdsNothing() (bool, error) {
 	if exists, err := d.disk.Exists(d.path(dataDir)); !exists {
 		return true, err
 	}
@@ -124,7 +124,7 @@ func (d *Dir) holdsNothing() (bool, error) {
 }
 
 // stateIn returns the path of the newest state in data/ or in an aside, or "" if there is none.
-func (d *Dir) stateIn(home string) (string, error) {
+func (d *dirFiles) stateIn(home string) (string, error) {
 	for _, name := range []string{incomingDir, stateDir} {
 		if exists, err := d.disk.Exists(d.path(home, name)); exists || err != nil {
 			return d.path(home, name), err
@@ -146,14 +146,14 @@ func asideNumber(name string) int {
 }
 
 // asideNames returns them oldest first.
-func (d *Dir) asideNames() ([]string, error) {
+func (d *dirFiles) asideNames() ([]string, error) {
 	names, err := d.disk.FS.List(d.root)
 	names = slices.DeleteFunc(names, func(name string) bool { return asideNumber(name) == 0 })
 	slices.SortFunc(names, func(a, b string) int { return asideNumber(a) - asideNumber(b) })
 	return names, err
 }
 
-func (d *Dir) nextAsideName() (string, error) {
+func (d *dirFiles) nextAsideName() (string, error) {
 	names, err := d.asideNames()
 	if len(names) == 0 {
 		return asideDir, err
@@ -195,7 +195,7 @@ func (d *Dir) SurveyAgain() {
 	d.asides.Store(&asides)
 }
 
-func (d *Dir) readNote(name string) *wire.AsideNote {
+func (d *dirFiles) readNote(name string) *wire.AsideNote {
 	note := new(wire.AsideNote)
 	if err := d.disk.ReadMessage(d.path(name, noteFile), note); err != nil {
 		return &wire.AsideNote{Reason: "the reason has been lost"}
@@ -205,7 +205,7 @@ func (d *Dir) readNote(name string) *wire.AsideNote {
 
 // survey finds how far an aside reaches. It cannot fail, since no aside may keep a server from starting.
 // What is damaged is beyond a recovery too, but a part that the system refused to read may hold anything.
-func (d *Dir) survey(name string) aside {
+func (d *dirFiles) survey(name string) aside {
 	note := d.readNote(name)
 	a := aside{Aside: &pb.Aside{Directory: name, Reason: note.Reason, Copied: note.OnlyCopied}}
 	if a.Config, a.refused = d.notedStep(name); a.refused != nil {
@@ -242,7 +242,7 @@ func (d *Dir) survey(name string) aside {
 
 // lastConfig is for an aside whose identity is damaged. It returns the number of the last configuration in its log, or
 // zero if that cannot be read either.
-func (d *Dir) lastConfig(a *aside, applied uint64) uint64 {
+func (d *dirFiles) lastConfig(a *aside, applied uint64) uint64 {
 	log, err := raftlog.OpenReadOnly(d.disk, d.path(a.Directory, logDir))
 	if err != nil {
 		return 0
@@ -266,7 +266,7 @@ func (d *Dir) lastConfig(a *aside, applied uint64) uint64 {
 	return max(number, a.Config) // A damaged log may open without its end, of which a note or a salvage knows more.
 }
 
-func (d *Dir) surveyState(a *aside) error {
+func (d *dirFiles) surveyState(a *aside) error {
 	path, err := d.stateIn(a.Directory)
 	if err != nil {
 		return err
@@ -300,7 +300,7 @@ func (d *Dir) surveyState(a *aside) error {
 }
 
 // surveyLog looks for a proposal after the state's, from the end, and past any entries that are damaged.
-func (d *Dir) surveyLog(a *aside) error {
+func (d *dirFiles) surveyLog(a *aside) error {
 	log, err := raftlog.OpenReadOnly(d.disk, d.path(a.Directory, logDir))
 	if err != nil {
 		return err
@@ -329,7 +329,7 @@ func (d *Dir) surveyLog(a *aside) error {
 }
 
 // surveySalvage looks at what a recovery would replay, which may be more than a damaged log gives up when it is opened.
-func (d *Dir) surveySalvage(a *aside, applied *wire.EntryID) error {
+func (d *dirFiles) surveySalvage(a *aside, applied *wire.EntryID) error {
 	log, err := raftlog.Salvage(d.disk, d.path(a.Directory, logDir), applied)
 	a.Config = max(a.Config, state.SteppedFrom(log.Entries)) // A directory of format 5 has no note of them.
 	for _, e := range log.Entries {

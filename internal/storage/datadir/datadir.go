@@ -57,8 +57,7 @@ const (
 // the disk. Install, Found, SetAside, Discard and Close replace or close the log and the store, so
 // the caller first stops using them.
 type Dir struct {
-	disk   disk.Disk
-	root   string
+	dirFiles
 	lock   locks
 	format int // What upgrade last marked it with.
 
@@ -80,6 +79,13 @@ type Dir struct {
 	damaged      chan struct{}
 
 	unreadable chan struct{} // A compaction has met a bad sector since the scrub last looked.
+}
+
+// dirFiles names, reads and writes the files of a directory. It keeps nothing open and remembers nothing, so its methods cannot
+// see the log, the store, the identity or the verdict that a Dir holds.
+type dirFiles struct {
+	disk disk.Disk
+	root string
 }
 
 // Open locks a directory, and makes it a spare's if it is empty or missing. If its data cannot be
@@ -109,12 +115,12 @@ func OpenWithSyncMarker(d disk.Disk, path string, syncMarker SyncMarker) (*Dir, 
 	return dir, nil
 }
 
-func (d *Dir) path(elem ...string) string {
+func (d *dirFiles) path(elem ...string) string {
 	return d.disk.FS.PathJoin(append([]string{d.root}, elem...)...)
 }
 
 // scratch returns an unused path under scratch/.
-func (d *Dir) scratch() string { return d.path(scratchDir, fmt.Sprintf("%016x", rand.Uint64())) }
+func (d *dirFiles) scratch() string { return d.path(scratchDir, fmt.Sprintf("%016x", rand.Uint64())) }
 
 // watched is the disk for the log: damage that Pebble finds in it quarantines the data.
 func (d *Dir) watched() disk.Disk {
@@ -145,7 +151,7 @@ func (d *Dir) start() error {
 	return d.openData()
 }
 
-func (d *Dir) emptyScratch() error {
+func (d *dirFiles) emptyScratch() error {
 	if err := d.disk.FS.RemoveAll(d.path(scratchDir)); err != nil {
 		return err
 	}
@@ -240,7 +246,7 @@ func (d *Dir) openStore() (*wire.Head, error) {
 	return s.Head()
 }
 
-func (d *Dir) checkVerdict(home string) error {
+func (d *dirFiles) checkVerdict(home string) error {
 	reason := new(wrapperspb.StringValue)
 	if err := d.disk.ReadMessage(d.path(home, quarantinedFile), reason); err == nil {
 		return disk.Corruptf("before it last stopped: %s", reason.Value)
@@ -308,10 +314,10 @@ func (d *Dir) Log() *raftlog.Log { return d.log.Load() }
 func (d *Dir) Store() *store.Store { return d.store.Load() }
 
 // DownloadDir is for a snapshot.Fetcher. It outlasts a restart, but not the id.
-func (d *Dir) DownloadDir() string { return d.path(dataDir, downloadDir) }
+func (d *dirFiles) DownloadDir() string { return d.path(dataDir, downloadDir) }
 
 // ScratchDir is for a snapshot.Source. It is emptied at each start.
-func (d *Dir) ScratchDir() string { return d.path(scratchDir) }
+func (d *dirFiles) ScratchDir() string { return d.path(scratchDir) }
 
 // Checkpoint, with Verify, makes a Dir the snapshot.State of whichever state is installed.
 func (d *Dir) Checkpoint(dir string, minIndex uint64) (uint64, error) {
@@ -331,10 +337,10 @@ func (d *Dir) Checkpoint(dir string, minIndex uint64) (uint64, error) {
 
 // Verify checks a file of a checkpoint. Damage there is the state's too, but is left to Scrub: the server is being
 // asked for a snapshot, so this is when the cluster can least afford to lose its vote.
-func (d *Dir) Verify(path string) error { return d.disk.Verify(path) }
+func (d *dirFiles) Verify(path string) error { return d.disk.Verify(path) }
 
 // remove makes a directory vanish at once, if it is there, and then deletes its files.
-func (d *Dir) remove(path string) error {
+func (d *dirFiles) remove(path string) error {
 	if exists, err := d.disk.Exists(path); !exists {
 		return err
 	}

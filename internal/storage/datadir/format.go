@@ -50,7 +50,7 @@ func claim(d disk.Disk, path string) (*Dir, error) {
 	if err := d.MakeDir(path); err != nil {
 		return nil, fmt.Errorf("create the data directory: %w", err)
 	}
-	dir := &Dir{disk: d, root: path, lock: locks{}, damaged: make(chan struct{}, 1), unreadable: make(chan struct{}, 1)}
+	dir := &Dir{dirFiles: dirFiles{disk: d, root: path}, lock: locks{}, damaged: make(chan struct{}, 1), unreadable: make(chan struct{}, 1)}
 	dir.identity.Store(new(wire.Identity))
 	dir.asides.Store(new([]aside))
 	markers, err := dir.markers()
@@ -66,7 +66,7 @@ func claim(d disk.Disk, path string) (*Dir, error) {
 }
 
 // markers returns those to lock: the ones that are there, or else the one to make.
-func (d *Dir) markers() ([]string, error) {
+func (d *dirFiles) markers() ([]string, error) {
 	names, err := d.disk.FS.List(d.root)
 	if err != nil {
 		return nil, fmt.Errorf("list the data directory: %w", err)
@@ -91,7 +91,7 @@ func (d *Dir) markers() ([]string, error) {
 
 // isOurs reports whether something in the directory can only have been written by Tenure. A name is not
 // enough, since a start empties scratch/ and moves data/.
-func (d *Dir) isOurs(name string) bool {
+func (d *dirFiles) isOurs(name string) bool {
 	if name == seedDir {
 		_, err := d.readDigest()
 		return err == nil

@@ -27,7 +27,7 @@ func reachOf(s *store.Store) reach {
 	return reach{head.GetApplied().GetIndex(), last}
 }
 
-func (d *Dir) reachAt(path string) reach {
+func (d *dirFiles) reachAt(path string) reach {
 	s, err := store.OpenReadOnly(d.disk, path)
 	if err != nil {
 		return reach{}
@@ -54,7 +54,7 @@ func (r reach) lastProposal(log *raftlog.Log, through uint64) *wire.Proposal {
 }
 
 // checkHistory refuses a store that lacks a proposal. To be further on is no proof that it has it: a majority may have been rolled back.
-func (d *Dir) checkHistory(staged string, committed *wire.Proposal) error {
+func (d *dirFiles) checkHistory(staged string, committed *wire.Proposal) error {
 	if committed == nil {
 		return nil
 	}

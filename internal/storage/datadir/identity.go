@@ -54,7 +54,7 @@ func (written seal) matches(now seal) bool {
 var errCopied = errors.New("the directory is a copy, and may have forgotten what it promised")
 
 // presentSeal is what the file system now says of the identity in data/.
-func (d *Dir) presentSeal() (seal, error) {
+func (d *dirFiles) presentSeal() (seal, error) {
 	f, err := d.disk.FS.Open(d.path(dataDir, identityFile))
 	if err != nil {
 		return seal{}, err
@@ -63,7 +63,7 @@ func (d *Dir) presentSeal() (seal, error) {
 	return sealOf(f)
 }
 
-func (d *Dir) checkSeal(file *wire.IdentityFile) error {
+func (d *dirFiles) checkSeal(file *wire.IdentityFile) error {
 	now, err := d.presentSeal()
 	if err != nil {
 		return err
@@ -132,7 +132,7 @@ func (d *Dir) noteStep(config uint64) error {
 }
 
 // notedStep returns the newest configuration that noteStep has named in data/ or in an aside, or zero.
-func (d *Dir) notedStep(home string) (config uint64, err error) {
+func (d *dirFiles) notedStep(home string) (config uint64, err error) {
 	names, err := d.disk.FS.List(d.path(home))
 	for _, name := range names {
 		if suffix, ours := strings.CutPrefix(name, stepPrefix); ours {
@@ -152,7 +152,7 @@ func (d *Dir) saveIdentity(identity *wire.Identity) error {
 	return nil
 }
 
-func (d *Dir) writeIdentity(dir string, file *wire.IdentityFile) error {
+func (d *dirFiles) writeIdentity(dir string, file *wire.IdentityFile) error {
 	return d.disk.Replace(d.disk.FS.PathJoin(dir, identityFile), func(f vfs.File) error {
 		s, err := sealOf(f)
 		if err != nil {
@@ -164,7 +164,7 @@ func (d *Dir) writeIdentity(dir string, file *wire.IdentityFile) error {
 	})
 }
 
-func (d *Dir) readIdentity(home string) (*wire.IdentityFile, error) {
+func (d *dirFiles) readIdentity(home string) (*wire.IdentityFile, error) {
 	file := new(wire.IdentityFile)
 	if err := d.disk.ReadMessage(d.path(home, identityFile), file); err != nil {
 		return nil, err

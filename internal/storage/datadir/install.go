@@ -100,7 +100,7 @@ func (d *Dir) checkCluster(staged string) error {
 
 // catchUp applies entries to a staged store, so that no install takes a state back. One that is fetched in place of
 // a damaged state is behind by as long as it took to come.
-func (d *Dir) catchUp(staged string, log *raftlog.Log, next, last uint64) (err error) {
+func (d *dirFiles) catchUp(staged string, log *raftlog.Log, next, last uint64) (err error) {
 	s, err := store.Open(d.disk, staged)
 	if err != nil {
 		return err

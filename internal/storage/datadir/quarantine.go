@@ -116,7 +116,7 @@ func (d *Dir) LastKnown() *pb.Configuration {
 	return config
 }
 
-func (d *Dir) readThrough(path string) error {
+func (d *dirFiles) readThrough(path string) error {
 	f, err := d.disk.FS.Open(path)
 	if err != nil {
 		return err

@@ -73,7 +73,7 @@ func Salvage(d disk.Disk, path, home string, use func(Remains) error) error {
 }
 
 // logLacks reports false if it cannot tell.
-func (d *Dir) logLacks(home string, s *store.Store) bool {
+func (d *dirFiles) logLacks(home string, s *store.Store) bool {
 	log, err := raftlog.OpenReadOnly(d.disk, d.path(home, logDir))
 	if err != nil {
 		return false
@@ -88,7 +88,7 @@ func (d *Dir) logLacks(home string, s *store.Store) bool {
 }
 
 // homes returns the names of the directories that have a state, oldest first.
-func (d *Dir) homes() (homes []string, err error) {
+func (d *dirFiles) homes() (homes []string, err error) {
 	asides, err := d.asideNames()
 	if err != nil {
 		return nil, err
@@ -104,7 +104,7 @@ func (d *Dir) homes() (homes []string, err error) {
 }
 
 // copyStore links the files that Pebble never changes, and copies the few small ones that it does.
-func (d *Dir) copyStore(from, to string) error {
+func (d *dirFiles) copyStore(from, to string) error {
 	fs := d.disk.FS
 	names, err := fs.List(from)
 	if err != nil {
@@ -128,7 +128,7 @@ func (d *Dir) copyStore(from, to string) error {
 }
 
 // makeDirForOwner lets the server delete what root leaves behind, if a recovery is killed. Only root can give a directory away, or needs to.
-func (d *Dir) makeDirForOwner(path string) error {
+func (d *dirFiles) makeDirForOwner(path string) error {
 	root, err := d.disk.FS.Stat(d.root)
 	if err := errors.Join(err, d.disk.MakeDir(path)); err != nil {
 		return err

@@ -33,7 +33,7 @@ func (d *Dir) findSeed() error {
 	return nil
 }
 
-func (d *Dir) readDigest() (string, error) {
+func (d *dirFiles) readDigest() (string, error) {
 	digest := new(wrapperspb.StringValue)
 	err := d.disk.ReadMessage(d.path(seedDir, digestFile), digest)
 	return digest.Value, err
@@ -76,7 +76,7 @@ func Seed(d disk.Disk, path string, version uint32, fill func(*store.Store) (dig
 	return d.Move(staged, dir.path(seedDir))
 }
 
-func (d *Dir) growSeed(dir string, fill func(*store.Store) (string, error)) error {
+func (d *dirFiles) growSeed(dir string, fill func(*store.Store) (string, error)) error {
 	s, err := store.Create(d.disk, d.disk.FS.PathJoin(dir, stateDir))
 	if err != nil {
 		return err

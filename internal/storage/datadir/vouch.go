@@ -54,7 +54,7 @@ func Vouch(d disk.Disk, path string) (*wire.Identity, error) {
 
 // checkHoldsNoCopy refuses a folder that no server made. A copy to a path that is taken lands in such a folder, and what
 // is around it is then an earlier copy, which the operator does not mean to vouch for.
-func (d *Dir) checkHoldsNoCopy() error {
+func (d *dirFiles) checkHoldsNoCopy() error {
 	names, err := d.disk.FS.List(d.root)
 	if err != nil {
 		return err
@@ -98,7 +98,7 @@ func (d *Dir) reseal(home string) (*wire.Identity, error) {
 
 // checkIsCopy refuses the very file that was last sealed, which a link or a bind mount can make look like a copy. The operator
 // would delete the only data. A rename looks the same, but whatever is refused here starts with no vouching.
-func (d *Dir) checkIsCopy(file *wire.IdentityFile) error {
+func (d *dirFiles) checkIsCopy(file *wire.IdentityFile) error {
 	now, err := d.presentSeal()
 	if written := (seal{file.Inode, file.BornNs}); err == nil && now.inode != 0 && now.inode == written.inode && written.matches(now) {
 		return fmt.Errorf("%s needs no vouching, and will start as it is: it is no copy, but has the very files that its server or an earlier vouch "+

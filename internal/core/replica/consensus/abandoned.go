@@ -13,13 +13,13 @@ import (
 // Terms that have committed nothing get longer and longer, so this many go back for minutes. They fit in any packet.
 const maxAbandoned = 8
 
-func (n *Node) noteLed(term uint64) {
+func (n *nodeLog) noteLed(term uint64) {
 	n.led = append(n.led[max(0, len(n.led)+1-maxAbandoned):], term)
 }
 
 // Abandoned returns the terms that we have led, and that no later commit has overtaken. We must have resigned, and have had the Ready
 // that followed, or the commit index could still move.
-func (n *Node) Abandoned() (abandoned []*wire.Abandoned) {
+func (n *nodeLog) Abandoned() (abandoned []*wire.Abandoned) {
 	for _, term := range n.led {
 		if after := n.kept(term); after != nil {
 			abandoned = append(abandoned, &wire.Abandoned{Term: term, After: after})
@@ -29,7 +29,7 @@ func (n *Node) Abandoned() (abandoned []*wire.Abandoned) {
 }
 
 // kept returns the last entry that would have to outlast a term of ours, were that to end now, or nil if the term is past mattering.
-func (n *Node) kept(term uint64) *wire.EntryID {
+func (n *nodeLog) kept(term uint64) *wire.EntryID {
 	committed := n.log.idAt(n.log.hard.GetCommit())
 	first := slices.IndexFunc(n.log.terms, func(t *wire.EntryID) bool { return t.Term == term })
 	switch {

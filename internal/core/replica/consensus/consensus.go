@@ -52,21 +52,17 @@ type Role struct{ Leader, Term uint64 }
 
 // A Node is this server's part in Raft.
 type Node struct {
-	env      *effects.Env
+	nodeLog
 	peers    *peers.Table
 	raft     *raft.RawNode
-	log      *memoryLog
 	logCache int
-	role     Role     // As last observed.
-	led      []uint64 // The last few terms in which that was to lead.
+	role     Role // As last observed.
 
 	appends   []pendingAppend
 	requested *raftpb.HardState // The newest handed to the host.
 	synced    *raftpb.HardState
 	syncedEnd *wire.EntryID
-	fetchedAt mono.Instant // When a read of the log last ended, or began with none under way.
 
-	applied   uint64
 	applyAcks []*raftpb.Message // Held back to pause applying.
 
 	outlook membership.Outlook // The last that had to be worked out. It is asked for many times in each turn.
@@ -78,6 +74,15 @@ type Node struct {
 	announced   uint64            // See Announce.
 	polls       polls
 	streams     map[uint64]stream
+}
+
+// A nodeLog is a Node's log, and what the Node knows of it. Its methods cannot step Raft or send a message.
+type nodeLog struct {
+	env       *effects.Env
+	log       *memoryLog
+	led       []uint64     // The last few terms in which this server was the leader.
+	fetchedAt mono.Instant // When a read of the log last ended, or began with none under way.
+	applied   uint64
 }
 
 type pendingAppend struct {
@@ -104,16 +109,17 @@ func Start(env *effects.Env, others *peers.Table, disk Log, applied *wire.EntryI
 		panic(fmt.Sprintf("start Raft: %v", err))
 	}
 	return &Node{
-		env: env, peers: others, raft: node, log: l, logCache: cmp.Or(logCache, defaultLogCache),
-		requested: l.hard, synced: l.hard, syncedEnd: l.idAt(l.last), applied: applied.Index, streams: map[uint64]stream{},
+		nodeLog: nodeLog{env: env, log: l, applied: applied.Index},
+		peers:   others, raft: node, logCache: cmp.Or(logCache, defaultLogCache),
+		requested: l.hard, synced: l.hard, syncedEnd: l.idAt(l.last), streams: map[uint64]stream{},
 	}
 }
 
 // Status is Raft's present state. Hard is that state as of the last Ready, and Synced what is on disk.
-func (n *Node) Status() raft.BasicStatus  { return n.raft.BasicStatus() }
-func (n *Node) Hard() *raftpb.HardState   { return n.log.hard }
-func (n *Node) Synced() *raftpb.HardState { return n.synced }
-func (n *Node) SyncedEnd() *wire.EntryID  { return n.syncedEnd }
+func (n *Node) Status() raft.BasicStatus   { return n.raft.BasicStatus() }
+func (n *nodeLog) Hard() *raftpb.HardState { return n.log.hard }
+func (n *Node) Synced() *raftpb.HardState  { return n.synced }
+func (n *Node) SyncedEnd() *wire.EntryID   { return n.syncedEnd }
 
 // Role changes only in Observe, so that the other parts learn of a change together. A server with no log has none.
 func (n *Node) Role() Role {
@@ -233,7 +239,7 @@ func (n *Node) SyncWait() time.Duration {
 }
 
 // FetchWait is for how long the log has been read without any read ending.
-func (n *Node) FetchWait() time.Duration {
+func (n *nodeLog) FetchWait() time.Duration {
 	if len(n.log.fetching) == 0 {
 		return 0
 	}

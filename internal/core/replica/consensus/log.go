@@ -167,7 +167,7 @@ func (l *memoryLog) evict(applied uint64, size int) {
 }
 
 // TakeFetches asks the host for the entries that Raft has wanted and not found.
-func (n *Node) TakeFetches() {
+func (n *nodeLog) TakeFetches() {
 	if len(n.log.wanted) == len(n.log.fetching) {
 		n.fetchedAt = n.env.Now // None was under way before.
 	}
@@ -179,7 +179,7 @@ func (n *Node) TakeFetches() {
 //
 // The read saw the log as it was when it began, and any entry that was not committed then may have been replaced since. One that has our
 // term for its index is ours, and if that is applied it stays so.
-func (n *Node) Fetched(from uint64, entries []*raftpb.Entry) {
+func (n *nodeLog) Fetched(from uint64, entries []*raftpb.Entry) {
 	l := n.log
 	n.fetchedAt = n.env.Now
 	l.fetching = slices.DeleteFunc(l.fetching, func(index uint64) bool { return index == from })
@@ -195,7 +195,7 @@ func (n *Node) Fetched(from uint64, entries []*raftpb.Entry) {
 }
 
 // Trimmed notes that the log on disk now starts after base.
-func (n *Node) Trimmed(base *wire.EntryID) {
+func (n *nodeLog) Trimmed(base *wire.EntryID) {
 	l := n.log
 	if base.Index <= l.base.Index {
 		return
@@ -209,12 +209,12 @@ func (n *Node) Trimmed(base *wire.EntryID) {
 }
 
 // Unapplied returns the next entries from an index that has not been applied, up to about so many bytes.
-func (n *Node) Unapplied(from uint64, bytes uint64) []*raftpb.Entry {
+func (n *nodeLog) Unapplied(from uint64, bytes uint64) []*raftpb.Entry {
 	return cut(n.log.tail, from, n.log.last+1, bytes)
 }
 
-func (n *Node) Base() uint64                    { return n.log.base.Index }
-func (n *Node) Last() uint64                    { return n.log.last }
-func (n *Node) End() *wire.EntryID              { return n.log.idAt(n.log.last) }
-func (n *Node) Holds(id *wire.EntryID) bool     { return n.log.holds(id) }
-func (n *Node) IDAt(index uint64) *wire.EntryID { return n.log.idAt(index) }
+func (n *nodeLog) Base() uint64                    { return n.log.base.Index }
+func (n *nodeLog) Last() uint64                    { return n.log.last }
+func (n *nodeLog) End() *wire.EntryID              { return n.log.idAt(n.log.last) }
+func (n *nodeLog) Holds(id *wire.EntryID) bool     { return n.log.holds(id) }
+func (n *nodeLog) IDAt(index uint64) *wire.EntryID { return n.log.idAt(index) }

@@ -67,7 +67,7 @@ func (n *Node) Takes(m *raftpb.Message) bool {
 // acknowledgesOther reports whether a follower has another entry than ours at the index that it acknowledges. The library answers
 // any append from before its commit index with that index, and compares nothing. A leader that lacked those entries would take
 // that for a match, commit its own on the strength of it, and then have the follower quarantined for not holding them.
-func (n *Node) acknowledgesOther(m *raftpb.Message) bool {
+func (n *nodeLog) acknowledgesOther(m *raftpb.Message) bool {
 	if !acknowledges(m) || m.GetLogTerm() == 0 {
 		return false
 	}

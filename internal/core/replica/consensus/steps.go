@@ -72,7 +72,9 @@ func (l *memoryLog) noteSteps(entries []*raftpb.Entry) {
 }
 
 // Reconfiguring reports whether a configuration entry is known to be committed, and has not yet been applied.
-func (n *Node) Reconfiguring() bool { return n.log.lastStepThrough(n.log.hard.GetCommit()) > n.applied }
+func (n *nodeLog) Reconfiguring() bool {
+	return n.log.lastStepThrough(n.log.hard.GetCommit()) > n.applied
+}
 
 // Outlook is the membership as it is applied, and as it would be after the whole log.
 func (n *Node) Outlook() membership.Outlook {

@@ -16,7 +16,7 @@ import (
 const maxTailEntries = 4096
 
 // MayExtend reports whether we could give a server whose log ends there the rest of ours.
-func (n *Node) MayExtend(end *wire.EntryID) bool {
+func (n *nodeLog) MayExtend(end *wire.EntryID) bool {
 	return n.log.holds(end) && n.log.last-end.GetIndex() <= maxTailEntries && n.FetchWait() <= timing.Stall
 }
 

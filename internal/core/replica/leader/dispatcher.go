@@ -25,36 +25,43 @@ const remindEvery = 500 * time.Millisecond
 
 // A dispatcher is where a leader in office decides calls.
 type dispatcher struct {
-	*Post
+	describer
 	readIndex *readIndex
 	proposals *proposals
-	reshape   *reshaper
-	transfer  *transferrer
-	followers *followers
 
-	leaderState *registry.LeaderState
-	chooser     *placement.Chooser
-	pauser      *orders.Pauser
-	keeper      *keyspace.Keeper
-	tally       tally
-	balancer    *balance.Balancer
-	routes      map[lease.NodeID]route
-	offers      offers
+	pauser *orders.Pauser
+	routes map[lease.NodeID]route
+	offers offers
 
-	room       room
 	window     backpressure.Window[*requests.Call]
 	blocked    []*requests.Call // Confirmed, and waiting for a proposal.
 	unblock    bool
 	contenders []contender
 	remindedAt mono.Instant
-	loggedTo   uint64     // The token up to which failovers have been logged.
 	answer     codec.Room // Of renewAtOnce.
+}
+
+// A describer answers the questions that operators ask about leases, nodes and the cluster. It cannot reach the calls that wait, or the
+// proposals that are made for them.
+type describer struct {
+	*Post
+	reshape     *reshaper
+	transfer    *transferrer
+	followers   *followers
+	leaderState *registry.LeaderState
+	chooser     *placement.Chooser
+	keeper      *keyspace.Keeper
+	tally       tally
+	balancer    *balance.Balancer
+	room        room
+	loggedTo    uint64 // The token up to which failovers have been logged.
 }
 
 func newDispatcher(t *Term) *dispatcher {
 	d := &dispatcher{
-		Post: t.Post, readIndex: &t.readIndex, proposals: &t.proposals, reshape: &t.reshape, transfer: &t.transfer, followers: &t.followers,
-		routes: map[lease.NodeID]route{}, offers: offers{byRequest: map[placement.Request]*heldOffer{}}, room: newRoom(t.Post), remindedAt: t.Env.Now.Add(-remindEvery),
+		describer: describer{Post: t.Post, reshape: &t.reshape, transfer: &t.transfer, followers: &t.followers, room: newRoom(t.Post)},
+		readIndex: &t.readIndex, proposals: &t.proposals,
+		routes: map[lease.NodeID]route{}, offers: offers{byRequest: map[placement.Request]*heldOffer{}}, remindedAt: t.Env.Now.Add(-remindEvery),
 	}
 	d.leaderState = d.State.Leases.TakeOffice(d.now())
 	d.chooser = placement.New(d.now(), d.leaderState, d.reachable)
@@ -68,7 +75,7 @@ func newDispatcher(t *Term) *dispatcher {
 }
 
 // now reads the clock by which leases run out.
-func (d *dispatcher) now() mono.Instant { return d.State.LeaseTime() }
+func (d *describer) now() mono.Instant { return d.State.LeaseTime() }
 
 func (d *dispatcher) tick(slowLog bool) {
 	if d.Requests.Load().Credit != nil {
@@ -496,7 +503,7 @@ func (d *dispatcher) reserved(req *pb.AcquireRequest) *pb.Refusal {
 	if d.leaderState.Draining(d.leaderState.NodeNamed(req.Node)) {
 		return pb.Refuse(pb.Reason_RESERVED, "node %s is drained", req.Node)
 	}
-	return pb.Refuse(pb.Reason_RESERVED, "shard %s %s", req.Shard, d.chooser.WhyReserved(d.now(), d.leaderState.ShardNamed(req.Shard), d.leaderState.NodeNamed(req.Node).ID))
+	return pb.Refuse(pb.Reason_RESERVED, "shard %s %s", req.Shard, d.chooser.Explainer().WhyReserved(d.now(), d.leaderState.ShardNamed(req.Shard), d.leaderState.NodeNamed(req.Node).ID))
 }
 
 func (d *dispatcher) recallOrPropose(c *requests.Call) {

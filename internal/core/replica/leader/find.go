@@ -15,7 +15,7 @@ import (
 const searchedInPage = 128 << 10
 
 // findLeases goes by the shards' ids, since only the store has them in order of name. Ids mean nothing to another leader, so a cursor has the term.
-func (d *dispatcher) findLeases(c *pb.Call) *pb.Answer {
+func (d *describer) findLeases(c *pb.Call) *pb.Answer {
 	req, term := c.GetFindLeases(), d.Raft.Role().Term
 	var after lease.ShardID
 	if req.After != "" {
@@ -48,9 +48,9 @@ func (d *dispatcher) findLeases(c *pb.Call) *pb.Answer {
 }
 
 // unledAfter finds the shards that are unled. It also returns the last shard that it has looked at, or zero if no more are left.
-func (d *dispatcher) unledAfter(id lease.ShardID, req *pb.FindLeasesRequest) (found []*pb.Lease, last lease.ShardID) {
+func (d *describer) unledAfter(id lease.ShardID, req *pb.FindLeasesRequest) (found []*pb.Lease, last lease.ShardID) {
 	now, size := d.now(), state.PageSize(req.Limit)
-	heldAreLed := d.chooser.HeldAreLed(now)
+	heldAreLed := d.chooser.Explainer().HeldAreLed(now)
 	for looked := 0; id < d.leaderState.LastShard(); looked++ {
 		if looked == searchedInPage || len(found) == size {
 			return found, id
@@ -58,7 +58,7 @@ func (d *dispatcher) unledAfter(id lease.ShardID, req *pb.FindLeasesRequest) (fo
 		id++
 		l := d.describeStuck(now, id, req.Prefix)
 		if l == nil && (!heldAreLed || d.leaderState.Shard(id).Token == 0) {
-			l = d.chooser.Unled(now, id, req.Prefix)
+			l = d.chooser.Explainer().Unled(now, id, req.Prefix)
 		}
 		if l != nil {
 			found = append(found, l)
@@ -68,7 +68,7 @@ func (d *dispatcher) unledAfter(id lease.ShardID, req *pb.FindLeasesRequest) (fo
 }
 
 // describeStuck returns nil unless the shard has the prefix, and waits for a sponsor's retraction or an operator's word.
-func (d *dispatcher) describeStuck(now mono.Instant, id lease.ShardID, prefix string) *pb.Lease {
+func (d *describer) describeStuck(now mono.Instant, id lease.ShardID, prefix string) *pb.Lease {
 	why := d.leaderState.Failsafe.WhyStuck(now, id)
 	if why == "" || !strings.HasPrefix(d.leaderState.Shard(id).Name, prefix) {
 		return nil
@@ -79,7 +79,7 @@ func (d *dispatcher) describeStuck(now mono.Instant, id lease.ShardID, prefix st
 }
 
 // heldAfter is like unledAfter, for a node's leases.
-func (d *dispatcher) heldAfter(after lease.ShardID, n *lease.Node, req *pb.FindLeasesRequest) (found []*pb.Lease, last lease.ShardID) {
+func (d *describer) heldAfter(after lease.ShardID, n *lease.Node, req *pb.FindLeasesRequest) (found []*pb.Lease, last lease.ShardID) {
 	ids := slices.DeleteFunc(slices.Clone(n.Held), func(id lease.ShardID) bool { return id <= after })
 	slices.Sort(ids)
 	if size := state.PageSize(req.Limit); len(ids) > size {
@@ -94,8 +94,8 @@ func (d *dispatcher) heldAfter(after lease.ShardID, n *lease.Node, req *pb.FindL
 	return found, last
 }
 
-func (d *dispatcher) getLease(req *pb.GetLeaseRequest) *pb.Answer {
-	l := d.chooser.Explain(d.now(), req)
+func (d *describer) getLease(req *pb.GetLeaseRequest) *pb.Answer {
+	l := d.chooser.Explainer().Explain(d.now(), req)
 	if req.Explain {
 		l.RestoredAgo = d.leaderState.RestoredAgo(d.Wall())
 		d.leaderState.Failsafe.Explain(d.now(), l)

@@ -41,7 +41,7 @@ func (d *dispatcher) leave(req *pb.LeaveRequest) *pb.Answer {
 }
 
 // drainedZone gives no count that costs a step for each shard. The Chooser finds the drained nodes by itself.
-func (d *dispatcher) drainedZone(req *pb.DrainRequest) *pb.Answer {
+func (d *describer) drainedZone(req *pb.DrainRequest) *pb.Answer {
 	drain := &pb.DrainResponse{Vacant: uint32(d.chooser.Progress(d.now()).Unled)}
 	for _, n := range d.leaderState.NodesIn(req.Zone) {
 		drain.Nodes++
@@ -55,7 +55,7 @@ func (d *dispatcher) drainedZone(req *pb.DrainRequest) *pb.Answer {
 }
 
 // explain returns the release as it should be logged. Only the leader knows what it has asked for, and every server records why a lease ended.
-func (d *dispatcher) explain(r *pb.ReleaseRequest) *pb.ReleaseRequest {
+func (d *describer) explain(r *pb.ReleaseRequest) *pb.ReleaseRequest {
 	if r.Why == pb.ReleaseRequest_WHY_UNSPECIFIED && d.chooser.AskedFor(d.now(), r.Shard) {
 		r = proto.CloneOf(r)
 		r.Why = pb.ReleaseRequest_PLANNED
@@ -64,7 +64,7 @@ func (d *dispatcher) explain(r *pb.ReleaseRequest) *pb.ReleaseRequest {
 }
 
 // explainMany is explain for a narrowed release, which it changes in place.
-func (d *dispatcher) explainMany(r *pb.ReleaseManyRequest) *pb.ReleaseManyRequest {
+func (d *describer) explainMany(r *pb.ReleaseManyRequest) *pb.ReleaseManyRequest {
 	unasked := func(shard string) bool { return shard != "" && !d.chooser.AskedFor(d.now(), shard) }
 	if r.Why == pb.ReleaseRequest_WHY_UNSPECIFIED && !slices.ContainsFunc(r.Shards, unasked) {
 		r.Why = pb.ReleaseRequest_PLANNED

@@ -64,7 +64,7 @@ func (d *dispatcher) refuseLock(c *requests.Call) (refused bool) {
 const howToOpen = "stop the programs that used a prefix, and run `tenure etcd open PREFIX`, or `tenure etcd open --all`"
 
 // warnOfShutKeys says nothing if no server serves etcd's API.
-func (d *dispatcher) warnOfShutKeys() []string {
+func (d *describer) warnOfShutKeys() []string {
 	if !d.State.KeyspaceShut() || !slices.ContainsFunc(d.keyspaceMembers().Addresses, func(address string) bool { return address != "" }) {
 		return nil
 	}
@@ -117,7 +117,7 @@ func (d *dispatcher) answerKeyspace(c *requests.Call, response *pb.KeyspaceRespo
 	}
 }
 
-func (d *dispatcher) keyspaceMembers() *pb.KeyspaceMembers {
+func (d *describer) keyspaceMembers() *pb.KeyspaceMembers {
 	members := &pb.KeyspaceMembers{
 		Configuration: d.State.Members.Config(), Leader: d.Env.ID, AppliedIndex: d.State.Applied.Index,
 		Bytes: d.keeper.Bytes(), DisksFull: d.room.full, Bans: d.State.Bans.GetBans(), BansRevision: d.State.Bans.GetRevision(),

@@ -20,11 +20,11 @@ type search struct {
 	only []lease.ShardID // In order. Nil means all.
 }
 
-func (d *dispatcher) searchFor(c *pb.Call) (search, *pb.Refusal) {
+func (d *describer) searchFor(c *pb.Call) (search, *pb.Refusal) {
 	req := c.GetFindLeases()
 	switch {
 	case req.AtRisk:
-		return search{why: d.chooser.WhyAtRisk}, nil
+		return search{why: d.chooser.Explainer().WhyAtRisk}, nil
 	case req.Degraded:
 		return search{why: d.chooser.WhyDegraded}, nil
 	}
@@ -34,7 +34,9 @@ func (d *dispatcher) searchFor(c *pb.Call) (search, *pb.Refusal) {
 		stop.Nodes[n.ID] = true
 		shards += len(n.Stands) + len(n.Held)
 	}
-	found := search{why: func(now mono.Instant, id lease.ShardID) string { return d.chooser.WhyNotStop(now, id, stop) }}
+	found := search{why: func(now mono.Instant, id lease.ShardID) string {
+		return d.chooser.Explainer().WhyNotStop(now, id, stop)
+	}}
 	if shards <= riskyInPage { // So the usual question, about one node, is one call in any fleet.
 		found.only = make([]lease.ShardID, 0, shards)
 		for _, n := range nodes {
@@ -45,7 +47,7 @@ func (d *dispatcher) searchFor(c *pb.Call) (search, *pb.Refusal) {
 	return found, refusal
 }
 
-func (d *dispatcher) nodesToStop(c *pb.Call, stop *pb.Stop) (nodes []*lease.Node, _ *pb.Refusal) {
+func (d *describer) nodesToStop(c *pb.Call, stop *pb.Stop) (nodes []*lease.Node, _ *pb.Refusal) {
 	for _, name := range stop.Nodes {
 		n := d.leaderState.NodeNamed(name)
 		if n == nil || !shows(c, n) {
@@ -74,7 +76,7 @@ func (s search) next(after, last lease.ShardID) lease.ShardID {
 }
 
 // riskyAfter is like unledAfter, for a search.
-func (d *dispatcher) riskyAfter(id lease.ShardID, req *pb.FindLeasesRequest, s search) (found []*pb.Lease, last lease.ShardID) {
+func (d *describer) riskyAfter(id lease.ShardID, req *pb.FindLeasesRequest, s search) (found []*pb.Lease, last lease.ShardID) {
 	for looked := 0; looked <= riskyInPage && len(found) < state.PageSize(req.Limit); looked++ {
 		if id = s.next(id, d.leaderState.LastShard()); id == 0 {
 			break

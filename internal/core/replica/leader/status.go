@@ -12,7 +12,7 @@ import (
 )
 
 // aboutCluster answers an operator's call, or returns nil if that must wait.
-func (d *dispatcher) aboutCluster(c *requests.Call) *pb.Answer {
+func (d *describer) aboutCluster(c *requests.Call) *pb.Answer {
 	switch c.Request.(type) {
 	case *pb.Call_Reshape, *pb.Call_Cancel, *pb.Call_Upgrade:
 		return d.reshape.decide(c)
@@ -35,11 +35,11 @@ func (d *dispatcher) aboutCluster(c *requests.Call) *pb.Answer {
 	return &pb.Answer{Response: &pb.Answer_Status{Status: status}}
 }
 
-func (d *dispatcher) someUnled() []*pb.StatusResponse_Unled {
-	some := d.chooser.SomeUnled(d.now())
+func (d *describer) someUnled() []*pb.StatusResponse_Unled {
+	some := d.chooser.Explainer().SomeUnled(d.now())
 	for _, id := range d.tally.lastStranded.some {
 		if len(some) < someUnled && d.leaderState.StrandedBy(d.leaderState.Shard(id)) != nil {
-			l := d.chooser.Unled(d.now(), id, "")
+			l := d.chooser.Explainer().Unled(d.now(), id, "")
 			some = append(some, &pb.StatusResponse_Unled{Shard: l.Shard, Why: l.WhyUnled})
 		}
 	}
@@ -49,7 +49,7 @@ func (d *dispatcher) someUnled() []*pb.StatusResponse_Unled {
 // Status is the cluster as the leader in office sees it.
 func (t *Term) Status() *pb.StatusResponse { return t.dispatcher.status() }
 
-func (d *dispatcher) status() *pb.StatusResponse {
+func (d *describer) status() *pb.StatusResponse {
 	config := d.State.Members.Config()
 	progress := d.chooser.Progress(d.now())
 	status := &pb.StatusResponse{
@@ -62,7 +62,7 @@ func (d *dispatcher) status() *pb.StatusResponse {
 	}
 	status.OtherHistories = d.Peers.PartedAddresses()
 	status.Unled += uint32(d.tally.lastStranded.count)
-	status.Risks, status.Policies = d.chooser.Risks(), d.leaderState.Policies()
+	status.Risks, status.Policies = d.chooser.Explainer().Risks(), d.leaderState.Policies()
 	status.Failsafe = d.leaderState.Failsafe.Status()
 	status.LeaderId = d.Env.ID
 	status.DisksFull = d.room.full
@@ -90,7 +90,7 @@ func (d *dispatcher) status() *pb.StatusResponse {
 	return status
 }
 
-func (d *dispatcher) warnings(s *pb.Server) (all []string) {
+func (d *describer) warnings(s *pb.Server) (all []string) {
 	if d.room.ofServer(s.Id) <= 0 {
 		all = append(all, "the disk of "+s.Name+" is down to its reserve; delete metadata, or enlarge it")
 	}
@@ -104,7 +104,7 @@ func (d *dispatcher) warnings(s *pb.Server) (all []string) {
 }
 
 // undersized says how a server is outside docs/operate/sizing.md, or returns "". It goes only by figures that have lasted.
-func (d *dispatcher) undersized(id uint64) string {
+func (d *describer) undersized(id uint64) string {
 	slow, leads := d.Disks.UsualSync(id) >= timing.Stall, id == d.Env.ID
 	switch {
 	case slow && d.Disks.Frozen(id) >= timing.Stall:
@@ -120,7 +120,7 @@ func (d *dispatcher) undersized(id uint64) string {
 }
 
 // listNodes costs a step for each node on the page, and a far smaller one for each that the caller may not see.
-func (d *dispatcher) listNodes(c *pb.Call) *pb.Answer {
+func (d *describer) listNodes(c *pb.Call) *pb.Answer {
 	req := c.GetListNodes()
 	page := &pb.ListNodesResponse{}
 	size := state.PageSize(req.Limit)

@@ -13,7 +13,7 @@ func (d *dispatcher) refuseMove(req *pb.MoveRequest) *pb.Refusal {
 	if n := d.leaderState.NodeNamed(req.Node); n != nil && !d.leaderState.Live(d.now(), n) {
 		return pb.Refuse(pb.Reason_INVALID, "node %s has fallen silent, or its answers come too late; choose a live candidate", req.Node)
 	}
-	if state := d.chooser.WhyUnfit(req.Shard, req.Node); state != "" {
+	if state := d.chooser.Explainer().WhyUnfit(req.Shard, req.Node); state != "" {
 		return pb.Refuse(pb.Reason_INVALID, "the replica of shard %s on node %s is %s, and so unfit to lead; mend that, or choose another", req.Shard, req.Node, state)
 	}
 	if req.GetAcceptLoss() && !d.leaderState.HasEpochs() && !d.leaderState.Record(d.leaderState.ShardNamed(req.Shard)).Known.IsZero() {

@@ -31,7 +31,7 @@ func (l *Life) NoteSynced(m *raftpb.Message) {
 }
 
 // forgotten says what another server's gossip shows our disk to have lost, or returns "".
-func (l *Life) forgotten(g *wire.Gossip) string {
+func (l *lifeStage) forgotten(g *wire.Gossip) string {
 	holds := &wire.HighWater{}
 	var term uint64
 	if l.raft != nil {
@@ -48,7 +48,7 @@ func (l *Life) forgotten(g *wire.Gossip) string {
 }
 
 // lacks takes an entry whose term is zero if the sender no longer knows it.
-func (l *Life) lacks(id *wire.EntryID) bool {
+func (l *lifeStage) lacks(id *wire.EntryID) bool {
 	if l.raft == nil {
 		return id.GetIndex() > 0
 	}
@@ -57,7 +57,7 @@ func (l *Life) lacks(id *wire.EntryID) bool {
 
 // Examine looks for the same in a Raft message, because a machine resumed from a memory image never restarts,
 // and the message may come before any gossip.
-func (l *Life) Examine(m *raftpb.Message, inOffice bool) {
+func (l *lifeStage) Examine(m *raftpb.Message, inOffice bool) {
 	switch last := l.raft.Last(); {
 	case m.GetType() == raftpb.MsgHeartbeat && m.GetCommit() > last && m.GetTerm() >= l.raft.Status().GetTerm():
 		l.quarantine(m.GetFrom(), fmt.Sprintf("it had acknowledged entry %d, and its log now ends at %d", m.GetCommit(), last))
@@ -69,15 +69,15 @@ func (l *Life) Examine(m *raftpb.Message, inOffice bool) {
 }
 
 // AtOwnAddress finds out an image of a server that is still running. The stage never goes back, so that answer was not ours.
-func (l *Life) AtOwnAddress(found *pb.Description) {
+func (l *lifeStage) AtOwnAddress(found *pb.Description) {
 	if l.stage == pb.Description_VERIFYING && found.GetStage() == pb.Description_MEMBER && found.Server.GetId() == l.env.ID {
 		l.quarantine(l.env.ID, "this is a copy of its disk, since it is serving under the same id")
 	}
 }
 
-func (l *Life) quarantine(accuser uint64, reason string) {
+func (l *lifeStage) quarantine(accuser uint64, reason string) {
 	l.Condemn(fmt.Sprintf("server %s has evidence that %s", l.peers.Name(accuser), reason))
 }
 
 // Condemn ends the replica, and has its data set aside.
-func (l *Life) Condemn(reason string) { l.end(&effects.End{Quarantined: true, Reason: reason}) }
+func (l *lifeStage) Condemn(reason string) { l.end(&effects.End{Quarantined: true, Reason: reason}) }

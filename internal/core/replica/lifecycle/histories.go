@@ -17,7 +17,7 @@ import (
 // the side that has a majority serves. An operator who accepts the loss begins an epoch (membership/epoch.go), which settles it.
 
 // Heeds reports whether anything in an envelope may be used.
-func (l *Life) Heeds(e *wire.Envelope) bool {
+func (l *lifeStage) Heeds(e *wire.Envelope) bool {
 	p := l.peers.Get(e.From)
 	if p.PartedBoot != e.Boot && (l.relation(e) == lineage.Parted || e.Gossip.GetPartedBoot() == l.env.Boot) {
 		l.peers.Part(e)
@@ -35,7 +35,7 @@ func (l *Life) Heeds(e *wire.Envelope) bool {
 	return false
 }
 
-func (l *Life) relation(e *wire.Envelope) lineage.Relation {
+func (l *lifeStage) relation(e *wire.Envelope) lineage.Relation {
 	if l.state == nil {
 		return lineage.Unopposed
 	}
@@ -44,7 +44,7 @@ func (l *Life) relation(e *wire.Envelope) lineage.Relation {
 
 // giveWay sets our data aside if the other history has a leader and a later configuration. Then our history's loss has been accepted,
 // or else we may be part of an old majority that serves beside the cluster.
-func (l *Life) giveWay(p *peers.Peer, e *wire.Envelope) {
+func (l *lifeStage) giveWay(p *peers.Peer, e *wire.Envelope) {
 	stamp := lineage.Stamp(e.Stamp)
 	if !p.LedSinceParting(e) || l.state == nil || !stamp.IsOf(e.ClusterId) {
 		return
@@ -56,7 +56,7 @@ func (l *Life) giveWay(p *peers.Peer, e *wire.Envelope) {
 
 // Doubts reports whether an envelope is from a server that is further on, and may have another history. We can do without its news for as
 // long as we have a leader. A fork begins with an election or a SEAT, so the doubt ends once it has seen our state since the last of those.
-func (l *Life) Doubts(p *peers.Peer, e *wire.Envelope) bool {
+func (l *lifeStage) Doubts(p *peers.Peer, e *wire.Envelope) bool {
 	leader := l.raft.Role().Leader
 	if leader == raft.None || leader == e.From || !l.peers.Live(leader) || l.relation(e) != lineage.Ahead {
 		return false
@@ -66,12 +66,12 @@ func (l *Life) Doubts(p *peers.Peer, e *wire.Envelope) bool {
 }
 
 // Compared reports whether the sender or we have compared the two replicas' histories, so that its entries and its term may be taken.
-func (l *Life) Compared(p *peers.Peer, e *wire.Envelope) bool {
+func (l *lifeStage) Compared(p *peers.Peer, e *wire.Envelope) bool {
 	return p.Gossip.GetHeardBoot() == l.env.Boot || l.relation(e) != lineage.Ahead
 }
 
 // PartedFrom names the running members that have another history.
-func (l *Life) PartedFrom() (names []string) {
+func (l *lifeStage) PartedFrom() (names []string) {
 	for _, s := range l.peers.Known().GetServers() {
 		if l.peers.Parted(s.Id) {
 			names = append(names, s.Name)
@@ -82,7 +82,7 @@ func (l *Life) PartedFrom() (names []string) {
 
 // outruns reports whether our log would win votes, though it lacks an entry that another server has applied. It may end in
 // entries of a lost history, which had reached a later term.
-func (l *Life) outruns(p *peers.Peer) bool {
+func (l *lifeStage) outruns(p *peers.Peer) bool {
 	applied := p.Gossip.GetApplied()
 	return applied != nil && l.peers.Live(p.ID) && l.lacks(applied) && !l.raft.End().Before(applied)
 }

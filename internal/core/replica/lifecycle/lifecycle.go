@@ -39,20 +39,14 @@ const saveIdentityEvery = 500 * time.Millisecond
 
 // A Life is one replica's standing in its cluster.
 type Life struct {
-	env   *effects.Env
-	peers *peers.Table
-	raft  *consensus.Node // Nil, like state, until a state is installed.
-	state *applier.Applier
+	lifeStage
 	disks *latency.Gauge
-	self  *pb.Server
 
 	// Its run began before this process did.
 	markerVouches bool
 	// The ids of the volume that it is on, and of the one on which it last had a seat. They differ only if both are known.
 	volume, seatedOn uint64
 
-	stage    pb.Description_Stage
-	ended    bool
 	led      bool // It has known a leader.
 	bootedAt mono.Instant
 
@@ -69,6 +63,18 @@ type Life struct {
 	savedConfig *pb.Configuration
 	savedHint   *wire.EntryID
 	savedAt     mono.Instant
+}
+
+// A lifeStage says whether this server takes part in its cluster, and judges the evidence that it must not: a disk that has forgotten,
+// or a history that has parted from the others'. It knows nothing of runs, censuses or downloads.
+type lifeStage struct {
+	env   *effects.Env
+	peers *peers.Table
+	raft  *consensus.Node // Nil, like state, until a state is installed.
+	state *applier.Applier
+	self  *pb.Server
+	stage pb.Description_Stage
+	ended bool
 }
 
 // Trust is what a replica knows of its run, beside what is on the disk. It passes that on to the next in the same process, as when it
@@ -97,7 +103,8 @@ func New(env *effects.Env, others *peers.Table, raft *consensus.Node, state *app
 		opts.Trust = Trust{}
 	}
 	l := &Life{
-		env: env, peers: others, raft: raft, state: state, disks: disks, self: opts.Self, markerVouches: opts.MarkerVouches, bootedAt: env.Now,
+		lifeStage: lifeStage{env: env, peers: others, raft: raft, state: state, self: opts.Self},
+		disks:     disks, markerVouches: opts.MarkerVouches, bootedAt: env.Now,
 		marks: map[uint64]*wire.HighWater{}, confirmers: map[uint64]bool{}, standing: opts.Trust.standing, opening: opening{adriftSince: mono.Never, dueSince: mono.Never},
 		risk: risk{always: opts.BareMajority, once: opts.Trust.riskAccepted, electableAt: env.Now}, savedConfig: identity.Configuration, savedHint: identity.CommitHint,
 	}
@@ -132,19 +139,21 @@ func New(env *effects.Env, others *peers.Table, raft *consensus.Node, state *app
 	return l
 }
 
-func (l *Life) Stage() pb.Description_Stage { return l.stage }
-func (l *Life) Ended() bool                 { return l.ended }
-func (l *Life) Member() bool                { return l.stage == pb.Description_MEMBER && !l.ended }
+func (l *lifeStage) Stage() pb.Description_Stage { return l.stage }
+func (l *lifeStage) Ended() bool                 { return l.ended }
+func (l *lifeStage) Member() bool                { return l.stage == pb.Description_MEMBER && !l.ended }
 
 // Applying includes a server that is being verified. It hears no Raft message, but applies what its own log
 // shows to be committed: its state may name servers that have since been switched off for good.
-func (l *Life) Applying() bool { return l.Member() || l.stage == pb.Description_VERIFYING && !l.ended }
+func (l *lifeStage) Applying() bool {
+	return l.Member() || l.stage == pb.Description_VERIFYING && !l.ended
+}
 
 // Close ends the replica, and not the server's use of its id.
-func (l *Life) Close() { l.ended = true }
+func (l *lifeStage) Close() { l.ended = true }
 
 // Leader is who to send callers to. A server outside Raft has only gossip to go by.
-func (l *Life) Leader() uint64 {
+func (l *lifeStage) Leader() uint64 {
 	leader := l.raft.Role().Leader
 	if l.Member() && (leader != raft.None || l.peers.Known().Server(l.env.ID) != nil && l.raft.Counts(l.env.ID)) {
 		return leader
@@ -190,7 +199,7 @@ func (l *Life) Reserve(first *pb.Configuration) *pb.Refusal {
 }
 
 // Found returns the configuration to found a first state with, if this server is to make one.
-func (l *Life) Found(cluster string) (*pb.Configuration, *pb.Refusal) {
+func (l *lifeStage) Found(cluster string) (*pb.Configuration, *pb.Refusal) {
 	switch known := l.peers.Known(); {
 	case known.GetClusterId() != cluster || cluster == "":
 		return nil, pb.Refuse(pb.Reason_INVALID, "server %s is not reserved for cluster %s", l.self.Name, cluster)
@@ -273,7 +282,7 @@ func (l *Life) sponsors(p *peers.Peer) bool {
 // hasSpoken reports whether another server has confirmed our disk, or has no data by which it could.
 func (l *Life) hasSpoken(id uint64) bool { return l.confirmers[id] || id != l.env.ID && l.excused(id) }
 
-func (l *Life) takePart() {
+func (l *lifeStage) takePart() {
 	if l.stage != pb.Description_VERIFYING {
 		panic(fmt.Sprintf("a server takes part from the stage %v", l.stage))
 	}
@@ -282,7 +291,7 @@ func (l *Life) takePart() {
 	l.env.Note(slog.LevelInfo, "taking part", "applied", l.state.Applied.Index, "last", l.raft.Last())
 }
 
-func (l *Life) everVoted() bool { return l.state != nil && l.state.Members.EverVoted(l.env.ID) }
+func (l *lifeStage) everVoted() bool { return l.state != nil && l.state.Members.EverVoted(l.env.ID) }
 
 func (l *Life) leave() {
 	if !l.everVoted() {
@@ -297,12 +306,12 @@ func (l *Life) leave() {
 
 // superseded reports whether a member has the address of this server, which has been removed. To retire, or stay retired, would
 // leave that member missing for good, since a leader repairs only with a spare.
-func (l *Life) superseded() bool {
+func (l *lifeStage) superseded() bool {
 	address := cmp.Or(l.peers.Server(l.env.ID), l.self).Address
 	return (l.stage == pb.Description_RETIRED || l.everVoted()) && slices.ContainsFunc(l.peers.Known().Servers, func(s *pb.Server) bool { return s.Address == address })
 }
 
-func (l *Life) end(end *effects.End) {
+func (l *lifeStage) end(end *effects.End) {
 	if !l.ended {
 		l.ended = true
 		l.env.Out.End = end

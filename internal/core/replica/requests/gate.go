@@ -7,7 +7,7 @@ import (
 
 // gate turns away the calls that need a later version than the cluster's. It stands where a call comes in, since a leader
 // with an older build would not know what it was relayed. The version that this server has heard of is committed, and never falls.
-func (t *Table) gate(c *Call) *pb.Refusal {
+func (t *timeliness) gate(c *Call) *pb.Refusal {
 	known := t.peers.Known()
 	if known == nil { // A spare serves nothing.
 		return nil
@@ -35,7 +35,7 @@ func (c *Call) mayLogAnEnum() bool {
 
 // awaitsUpgrade reports whether a call must wait for the first leader to raise an outdated cluster (membership.State.Outdated).
 // Leases are renewed meanwhile, and an operator can see and cancel a reshape that holds the upgrade up.
-func (t *Table) awaitsUpgrade(c *Call) bool {
+func (t *timeliness) awaitsUpgrade(c *Call) bool {
 	known := t.peers.Known()
 	if known == nil || known.VersionInForce() >= wire.Oldest {
 		return false

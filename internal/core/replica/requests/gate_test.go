@@ -29,7 +29,7 @@ func TestNoUnknownEnumValueReachesTheLog(t *testing.T) {
 		}
 	}
 	env := &effects.Env{Build: wire.Build()}
-	table := &Table{env: env, peers: peers.New(env, &pb.Configuration{Version: wire.Version}, nil, 0)}
+	table := &timeliness{env: env, peers: peers.New(env, &pb.Configuration{Version: wire.Version}, nil, 0)}
 	call := pb.CallOf(&pb.ReleaseRequest{Why: 99})
 	if refusal := table.gate(&Call{Call: call, Kind: call.Kind()}); refusal.GetReason() != pb.Reason_UNSUPPORTED {
 		t.Errorf("a release for an unknown reason: %v", refusal)

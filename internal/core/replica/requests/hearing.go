@@ -16,10 +16,10 @@ type hearing struct {
 }
 
 // Queued takes how long renewals spend in the host at present: in its sockets, its inbox and its outboxes.
-func (t *Table) Queued(inHost time.Duration) { t.hearing.inHost = inHost }
+func (t *timeliness) Queued(inHost time.Duration) { t.hearing.inHost = inHost }
 
 // behindHere counts a relayed renewal until its answer is back, so it includes the links and the leader's inbox.
-func (t *Table) behindHere() time.Duration {
+func (t *timeliness) behindHere() time.Duration {
 	h := &t.hearing
 	for len(h.open) > 0 && h.open[0].Answered() {
 		queue.Shift(&h.open)
@@ -31,11 +31,11 @@ func (t *Table) behindHere() time.Duration {
 }
 
 // Tell adds to gossip how far behind we are.
-func (t *Table) Tell(g *wire.Gossip) { g.BehindNanos = int64(t.behindHere()) }
+func (t *timeliness) Tell(g *wire.Gossip) { g.BehindNanos = int64(t.behindHere()) }
 
 // Behind is how long ago that instant was. A relay is believed for no more than a call's time. By then its nodes have
 // turned to another server, and one sick relay must not keep dead nodes' leases alive.
-func (t *Table) Behind() time.Duration {
+func (t *timeliness) Behind() time.Duration {
 	behind := t.behindHere()
 	for _, p := range t.peers.All() {
 		if t.peers.Live(p.ID) {

@@ -34,13 +34,13 @@ type load struct {
 }
 
 // Lagging takes how long calls are waiting in the host.
-func (t *Table) Lagging(by time.Duration) { t.load.governor.Lagging(by) }
+func (t *timeliness) Lagging(by time.Duration) { t.load.governor.Lagging(by) }
 
 // Echoed takes how long an echo from another server has spent in the network's queues.
-func (t *Table) Echoed(queued time.Duration) { t.load.governor.Echoed(queued) }
+func (t *timeliness) Echoed(queued time.Duration) { t.load.governor.Echoed(queued) }
 
 // Holding takes for how long the oldest write has been kept out of our log.
-func (t *Table) Holding(oldest time.Duration) { t.load.governor.Holding(oldest) }
+func (t *timeliness) Holding(oldest time.Duration) { t.load.governor.Holding(oldest) }
 
 // Confirmed takes how long a majority took to confirm that we lead.
 func (t *Table) Confirmed(roundTrip time.Duration) {
@@ -51,13 +51,13 @@ func (t *Table) Confirmed(roundTrip time.Duration) {
 
 // took notes the wait of a call that has been served, or has waited in vain. A relay leaves that to the leader, which knows
 // how long its disks take and is one round trip nearer. etcd's calls and offers wait for reasons of their own, which must not cost nodes their credit.
-func (t *Table) took(c *Call) {
+func (t *timeliness) took(c *Call) {
 	if t.local != nil && c.GetKeyspace() == nil && c.GetAccept().GetOffer() == nil {
 		t.load.governor.Took(c.Kind, t.env.Since(c.Arrived))
 	}
 }
 
-func (t *Table) tickLoad() {
+func (t *timeliness) tickLoad() {
 	l := &t.load
 	l.governor.Tick(t.env.Now, t.disks.UsualCommit())
 	if t.env.Since(l.leadersAt) > timing.CallTimeout {
@@ -68,7 +68,7 @@ func (t *Table) tickLoad() {
 }
 
 // UnqueuedCommit is how long a commit takes that waits for nothing but disks and distance. A follower has that from its leader.
-func (t *Table) UnqueuedCommit() time.Duration {
+func (t *timeliness) UnqueuedCommit() time.Duration {
 	if t.local == nil {
 		return t.disks.UsualCommit()
 	}
@@ -76,10 +76,10 @@ func (t *Table) UnqueuedCommit() time.Duration {
 }
 
 // RoundTrip is the least time that a majority has lately taken to confirm this leader.
-func (t *Table) RoundTrip() time.Duration { return t.load.governor.RoundTrip() }
+func (t *timeliness) RoundTrip() time.Duration { return t.load.governor.RoundTrip() }
 
 // Starved reports whether this server has long had more messages than it can take.
-func (t *Table) Starved() bool { return t.load.governor.Starved() }
+func (t *timeliness) Starved() bool { return t.load.governor.Starved() }
 
 // StillWanted refuses a call whose turn has come too late to be of use, and reports whether it is still open.
 func (t *Table) StillWanted(c *Call) bool {
@@ -90,9 +90,9 @@ func (t *Table) StillWanted(c *Call) bool {
 }
 
 // Load has the credit that every delivery should carry.
-func (t *Table) Load() Load { return t.load.Load }
+func (t *timeliness) Load() Load { return t.load.Load }
 
 // serving reports whether calls have been succeeding while this one waited, and were still towards the end.
-func (t *Table) serving(c *Call) bool {
+func (t *timeliness) serving(c *Call) bool {
 	return t.load.servedAt > c.Arrived.Add(t.env.Since(c.Arrived)/2)
 }

@@ -115,13 +115,13 @@ func (c *Call) identified() bool {
 }
 
 // PausedTimeout is how long a call may stay open for reasons other than disks.
-func (t *Table) PausedTimeout() time.Duration {
+func (t *timeliness) PausedTimeout() time.Duration {
 	return min(t.Timeout(), timing.CallTimeout+3*t.disks.OwnPause())
 }
 
 // outOfPatience reports whether a caller has waited for as long as it may. That stretches only if we run in slices ourselves: every
 // renewal and read then waits for our next, and no retry can take those up. Another server's pause delays only the calls that meet it.
-func (t *Table) outOfPatience(since mono.Instant) bool {
+func (t *timeliness) outOfPatience(since mono.Instant) bool {
 	waited := t.env.Since(since)
 	return waited >= timing.SlowCallTimeout && waited >= t.PausedTimeout()
 }
@@ -143,7 +143,7 @@ func (t *Table) dismiss(c *Call) {
 
 // keeps reports whether this is the server at which a retry takes up the call. Copies are told apart where the caller is. But only
 // the leader knows whether a request with no id has been applied, and so whether it stands for an equal one.
-func (t *Table) keeps(c *Call) bool {
+func (t *timeliness) keeps(c *Call) bool {
 	switch {
 	case !c.mayGoOn():
 		return false

@@ -116,17 +116,14 @@ type Leader interface {
 
 // A Table has every open call.
 type Table struct {
-	env    *effects.Env
-	peers  *peers.Table
+	timeliness
 	life   *lifecycle.Life
-	disks  *latency.Gauge
 	state  *applier.Applier // Nil until a state is installed.
 	name   string
 	Policy backpressure.Policy
 	MinTTL time.Duration
 
-	role  consensus.Role
-	local Leader // Nil unless this server leads.
+	role consensus.Role
 
 	open   [pb.Classes]int
 	crowd  backpressure.Buffer[claimant] // The second half of each class.
@@ -138,16 +135,27 @@ type Table struct {
 	writes  [][]*Call        // Likewise, for each update on its way.
 	relay   relay
 	reads   reads
-	load    load
-	hearing hearing
-	encoded []byte // The gate's.
 
 	overtime overtime
 }
 
+// timeliness knows how far behind this server and its peers are, how long a call may therefore wait, and whether the cluster's version
+// has the call yet. It keeps no call, and answers none.
+type timeliness struct {
+	env     *effects.Env
+	peers   *peers.Table
+	disks   *latency.Gauge
+	local   Leader // Nil unless this server leads.
+	load    load
+	hearing hearing
+	encoded []byte // The gate's.
+}
+
 func New(env *effects.Env, others *peers.Table, life *lifecycle.Life, disks *latency.Gauge, state *applier.Applier, name string, bounds *backpressure.Bounds) *Table {
 	return &Table{
-		env: env, peers: others, life: life, disks: disks, state: state, name: name,
+		timeliness: timeliness{env: env, peers: others, disks: disks},
+
+		life: life, state: state, name: name,
 		Policy:  backpressure.Policy{Bounds: bounds, Rand: env.Rand},
 		queries: map[uint64]*Call{},
 		relay:   relay{calls: map[uint64]*Call{}, served: map[ticketSource]*servedTickets{}},
@@ -310,7 +318,7 @@ func (t *Table) Reroute() {
 
 // Timeout is how long a call may stay open. It stretches only when disks, links or servers are usually too slow for the promise. Refusing each write just
 // before it commits would then let none ever be confirmed. Its caller does not wait for all of it (overtime.go).
-func (t *Table) Timeout() time.Duration {
+func (t *timeliness) Timeout() time.Duration {
 	// A commit is taken to miss up to three slices of a server that is throttled. Those are allowed for once, and not for each commit.
 	commit, paused := t.UnqueuedCommit(), 3*t.disks.LongestPause()
 	return max(timing.CallTimeout, min(3*commit, timing.CallTimeout+paused+3*max(0, commit-paused)))
@@ -319,7 +327,7 @@ func (t *Table) Timeout() time.Duration {
 // tooOld reports whether a call has spent so long on its way that serving it would be wasted. A read or a write must have a third
 // of its time left, or a queue that stood at about the timeout would have every one carried out, and none answered. The wait for
 // our election was no such queue, and a refusal would only cost its caller a hint and another round trip.
-func (t *Table) tooOld(c *Call) bool {
+func (t *timeliness) tooOld(c *Call) bool {
 	waited := t.env.Since(c.timedFrom())
 	if c.Kind.Class == pb.Metadata {
 		waited += min(waited, t.env.Since(t.load.ledAt)) / 2
@@ -327,12 +335,12 @@ func (t *Table) tooOld(c *Call) bool {
 	return t.overdue(waited)
 }
 
-func (t *Table) overdue(waited time.Duration) bool {
+func (t *timeliness) overdue(waited time.Duration) bool {
 	return waited >= timing.CallTimeout && waited >= t.Timeout()
 }
 
 // outOfTime allows for the links that a call has to cross once we have relayed it: to the leader, and from that to its followers.
-func (t *Table) outOfTime(c *Call) bool {
+func (t *timeliness) outOfTime(c *Call) bool {
 	waited := t.env.Since(c.timedFrom())
 	if c.InDoubt && t.local == nil {
 		waited -= 2 * c.carriage()

@@ -11,6 +11,7 @@ import (
 	"tenure/internal/core/holder/leases"
 	"tenure/internal/core/holder/routing"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/timing"
 )
 
 const (
@@ -18,7 +19,6 @@ const (
 	DefaultTTL = 10 * time.Second
 	// The leader suspects a node after two heartbeats, and a change of leader before that starts its ttl again. So
 	// heartbeats come several times in a ttl, and at least this often.
-	defaultHeartbeat = 500 * time.Millisecond
 	heartbeatsPerTTL = 5
 )
 
@@ -53,7 +53,7 @@ func (c *Config) complete() error {
 	c.MinTTL = cmp.Or(c.MinTTL, pb.MinTTL)
 	c.CallTimeout = cmp.Or(c.CallTimeout, max(c.TTL, DefaultTTL))
 	c.RenewInterval = cmp.Or(c.RenewInterval, (c.TTL-c.Margin)/3)
-	c.HeartbeatInterval = cmp.Or(c.HeartbeatInterval, min(defaultHeartbeat, (c.TTL-c.Margin)/heartbeatsPerTTL))
+	c.HeartbeatInterval = cmp.Or(c.HeartbeatInterval, min(timing.NodeHeartbeat, (c.TTL-c.Margin)/heartbeatsPerTTL))
 	if c.RenewPhase == nil {
 		c.RenewInterval = c.HeartbeatInterval
 	}

@@ -9,10 +9,9 @@ import (
 	"tenure/internal/core/codec"
 	"tenure/internal/core/index"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 )
-
-const usualHeartbeat = 500 * time.Millisecond // Of a node that has not said.
 
 // A LeaderState is one leader's term of deciding about leases. Its decisions are sound only if the caller
 // keeps three rules:
@@ -162,7 +161,7 @@ func (n *Node) patience() time.Duration { return n.Interval() + max(n.Interval()
 
 // Interval is the time between the node's heartbeats.
 func (n *Node) Interval() time.Duration {
-	return cmp.Or(time.Duration(n.HeartbeatIntervalNs), usualHeartbeat)
+	return cmp.Or(time.Duration(n.HeartbeatIntervalNs), timing.NodeHeartbeat)
 }
 
 // inFlux reports whether a proposal may yet change an incarnation's standing.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tenure/internal/core/mono"
+	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 )
 
@@ -67,7 +68,7 @@ func (o *LeaderState) Silences(now mono.Instant) (silences []*wire.Silence, crow
 		switch n, silence := o.Node(u.id), now.Sub(u.silentSince); {
 		case silence > n.Interval():
 			silences = withSilence(silences, n, silence)
-		case silence > usualHeartbeat:
+		case silence > timing.NodeHeartbeat:
 			seldom = withSilence(seldom, n, silence)
 		default:
 			crowdSince = min(crowdSince, u.silentSince)

@@ -10,6 +10,9 @@ type Instant int64
 // Never is later than any reading.
 const Never Instant = 1<<63 - 1
 
+// LongAgo is before any reading of a clock. A duration can be added to it, or taken from it, without overflow.
+const LongAgo = -Never / 2
+
 func (t Instant) Add(d time.Duration) Instant       { return t + Instant(d) }
 func (t Instant) Sub(earlier Instant) time.Duration { return time.Duration(t - earlier) }
 

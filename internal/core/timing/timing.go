@@ -62,6 +62,9 @@ const (
 	RetrySpread  = 200 * time.Millisecond
 )
 
+// NodeHeartbeat is how often a node sends a heartbeat by default. A leader expects it of a node that has registered no interval.
+const NodeHeartbeat = 500 * time.Millisecond
+
 // SameRegion is more than any round trip within a region. Distances that differ by less are alike.
 const SameRegion = 30 * time.Millisecond
 

@@ -21,10 +21,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/mono"
 )
-
-const longAgo = -mono.Never / 2
 
 // Config is what both parts need to know.
 type Config struct {

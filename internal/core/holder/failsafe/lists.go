@@ -100,7 +100,7 @@ func (h *Holder) Outdated(now mono.Instant, notice *pb.Outdated) {
 			continue
 		}
 		if l == nil {
-			l = &lease{Lease: held, renewedFrom: longAgo, promisedFrom: longAgo}
+			l = &lease{Lease: held, renewedFrom: mono.LongAgo, promisedFrom: mono.LongAgo}
 			h.leases, h.byToken[l.Token] = append(h.leases, l), l
 		}
 		l.outdated, h.outdated = true, true
@@ -178,7 +178,7 @@ func (h *Holder) sponsorFor(listed *pb.Sponsor) *sponsor {
 	b := berth{listed.Node, listed.Berth}
 	s := h.byBerth[b]
 	if s == nil {
-		s = &sponsor{berth: b, granted: ask{at: longAgo}}
+		s = &sponsor{berth: b, granted: ask{at: mono.LongAgo}}
 		h.sponsors, h.byBerth[b] = append(h.sponsors, s), s
 	}
 	s.address = listed.Address

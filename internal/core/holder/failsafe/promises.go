@@ -96,12 +96,12 @@ func (h *Holder) Promised(now mono.Instant, p *pb.Promise) {
 // granted. It is longAgo unless every sponsor's promise counts for this lease.
 func (l *lease) backedFrom() mono.Instant {
 	if l.changing {
-		return longAgo
+		return mono.LongAgo
 	}
 	from := mono.Never
 	for _, s := range l.sponsors {
 		if s.granted.revision > l.revision { // The lease may have been revoked before then, and the sponsor may have retracted.
-			return longAgo
+			return mono.LongAgo
 		}
 		from = min(from, s.granted.at)
 	}

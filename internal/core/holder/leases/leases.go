@@ -47,8 +47,6 @@ func CountedFrom(call *pb.Call, firstSent, sent mono.Instant) mono.Instant {
 	return sent
 }
 
-const longAgo = -mono.Never / 2
-
 // Terms are those of all of a node's leases.
 type Terms struct {
 	// The application is told to stop a Margin before the deadline.
@@ -114,7 +112,7 @@ type lease struct {
 // New returns an empty Book, which appends to events what the application must be told.
 func New(terms Terms, events *[]Event) *Book {
 	return &Book{
-		terms: terms, events: events, kept: longAgo, partialAt: longAgo,
+		terms: terms, events: events, kept: mono.LongAgo, partialAt: mono.LongAgo,
 		byToken: map[Token]*lease{}, byShard: map[string]*lease{},
 		spent: map[string]Token{}, sought: map[string]Token{}, releasing: map[Token]int{},
 	}

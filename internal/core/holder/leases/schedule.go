@@ -80,7 +80,7 @@ func (b *Book) Orphaned(l Lease) bool {
 
 // noteUsed takes a deadline that is about to be moved on.
 func (b *Book) noteUsed(now, old mono.Instant) {
-	if old != longAgo {
+	if old != mono.LongAgo {
 		whole := mono.AtMost(b.terms.TTL) - b.terms.Margin
 		left := max(0, b.stopAt(old).Sub(now))
 		b.used = max(b.used, uint32(100-100*left/whole))

@@ -18,7 +18,7 @@ const (
 	// DefaultTTL is that of a Config which has none.
 	DefaultTTL = 10 * time.Second
 	// The leader suspects a node after two heartbeats, and a change of leader before that starts its ttl again. So
-	// heartbeats come several times in a ttl, and at least this often.
+	// by default heartbeats come this many times in a ttl, or every timing.NodeHeartbeat if that is more often.
 	heartbeatsPerTTL = 5
 )
 

@@ -337,7 +337,7 @@ func (d *Dir) Checkpoint(dir string, minIndex uint64) (uint64, error) {
 
 // Verify checks a file of a checkpoint. Damage there is the state's too, but is left to Scrub: the server is being
 // asked for a snapshot, so this is when the cluster can least afford to lose its vote.
-func (d *dirFiles) Verify(path string) error { return d.disk.Verify(path) }
+func (d *Dir) Verify(path string) error { return d.disk.Verify(path) }
 
 // remove makes a directory vanish at once, if it is there, and then deletes its files.
 func (d *dirFiles) remove(path string) error {

@@ -24,7 +24,7 @@ type Table struct {
 	noted
 }
 
-// noted differs between servers.
+// noted is the part of a Table that is not replicated, and differs between servers.
 type noted struct {
 	enlist      func(*lease.Shard)
 	restarts    restarts
@@ -33,16 +33,16 @@ type noted struct {
 	pageRoom    []*pb.Candidacy // Spares each page its allocations.
 }
 
-// New calls enlist for each shard that comes into use.
+// New returns a Table with no candidacies. The Table calls enlist for each shard that comes into use.
 func New(below records.Table, enlist func(*lease.Shard)) Table {
 	return Table{Table: below, maxLags: map[pair]uint64{}, noted: noted{enlist: enlist, restarts: restarts{pending: map[lease.NodeID]bool{}}}}
 }
 
-// CandidacyCount includes those that are kept.
+// CandidacyCount returns how many candidacies the table has, including those that are only kept.
 func (t *Table) CandidacyCount() int { return t.candidacies }
 
-// UseShard returns a shard that is about to have a holder or a candidate. One that had neither has forgotten its moves, so
-// any that is dated before now may be a copy.
+// UseShard returns a shard that is about to have a holder or a candidate. A shard that had neither has forgotten the
+// date of its last move, so it takes the present revision as that date. Any move with an earlier date may be a copy.
 func (t *Table) UseShard(name string) lease.ShardID { return t.use(t.AddShard(name)) }
 
 func (t *Table) use(id lease.ShardID) lease.ShardID {
@@ -62,7 +62,7 @@ func (t *Table) ByName(a, b lease.Candidate) int {
 	return cmp.Compare(t.NameOf(a.Node), t.NameOf(b.Node))
 }
 
-// Stand applies the call.
+// Stand applies a node's call to begin, change or withdraw candidacies.
 func (t *Table) Stand(r *pb.StandRequest, within pb.Prefixes) *pb.Refusal {
 	n, refusal := t.Current(r.Node, r.Incarnation)
 	switch {
@@ -94,7 +94,7 @@ func (t *Table) Stand(r *pb.StandRequest, within pb.Prefixes) *pb.Refusal {
 	return nil
 }
 
-// change takes candidacies that are given by name.
+// change applies a stand that names its shards, and does not just confirm kept candidacies by a digest.
 func (t *Table) change(n *lease.Node, r *pb.StandRequest) *pb.Refusal {
 	ids := t.ShardsNamed(ShardsOf(r.Candidacies))
 	if refusal := t.RoomForCandidacies(n, ids); refusal != nil {
@@ -132,7 +132,8 @@ func (t *Table) change(n *lease.Node, r *pb.StandRequest) *pb.Refusal {
 	return nil
 }
 
-// enter gives the node's candidacy its terms, and returns its slot and whether it was kept on just those. One that is new begins as the last that is kept.
+// enter sets the terms of the node's candidacy for a shard. It returns the candidacy's slot, and whether
+// it was already kept on just those terms. A new candidacy begins as the last of the node's kept ones.
 func (t *Table) enter(n *lease.Node, id lease.ShardID, c *pb.Candidacy) (slot int32, asKept bool) {
 	s := t.Shard(id)
 	place := s.Entry(n.ID)
@@ -159,7 +160,7 @@ func (t *Table) enter(n *lease.Node, id lease.ShardID, c *pb.Candidacy) (slot in
 	return candidate.Slot, asKept
 }
 
-// describeCandidacy undoes enter.
+// describeCandidacy fills in the terms that enter was given.
 func (t *Table) describeCandidacy(n *lease.Node, id lease.ShardID, into *pb.Candidacy) {
 	s := t.Shard(id)
 	c := s.Entries()[s.Entry(n.ID)]
@@ -170,8 +171,8 @@ func (t *Table) describeCandidacy(n *lease.Node, id lease.ShardID, into *pb.Cand
 	}
 }
 
-// standUp is the only way in which a command begins a candidacy, and standDown the only way in which it ends one. They take
-// the node's first that is kept, and its last that is not.
+// standUp is the only way in which a command begins a candidacy, and standDown the only way in which it
+// ends one. standUp acts on the node's first kept candidacy, and standDown on its last standing one.
 func (t *Table) standUp(n *lease.Node, id lease.ShardID) {
 	s := t.Shard(id)
 	t.noteCandidate(id, t.admit(n, s))
@@ -180,7 +181,7 @@ func (t *Table) standUp(n *lease.Node, id lease.ShardID) {
 	}
 }
 
-// admit moves a candidacy from those that are kept.
+// admit turns a kept candidacy into a standing one.
 func (t *Table) admit(n *lease.Node, s *lease.Shard) lease.Candidate {
 	entries, from, to := s.Entries(), s.Entry(n.ID), len(s.Candidates)
 	if int(entries[from].Slot) != len(n.Stands) {
@@ -208,11 +209,12 @@ func (t *Table) standDown(n *lease.Node) {
 	s.Entries()[len(s.Candidates)] = c
 
 	t.noteCandidate(id, c)
-	t.desert(id, n.ID)
+	t.noteDesertion(id, n.ID)
 	t.endPrivileges(id, n)
 }
 
-// endPrivileges ends what was true only of the process that stood: that it took the last writes, or that a holder has finished its work for it.
+// endPrivileges forgets two things that were true only of the process that stood: that it took the
+// shard's last writes, and that a move is meant for it.
 func (t *Table) endPrivileges(id lease.ShardID, n *lease.Node) {
 	s := t.Shard(id)
 	if s.LastHolder == n.ID {
@@ -223,7 +225,8 @@ func (t *Table) endPrivileges(id lease.ShardID, n *lease.Node) {
 	}
 }
 
-// noteCandidate takes one that has come or gone. That is no news of a shard that has a holder, unless it changes the shard's bound, or the shard has a record.
+// noteCandidate tells the leader of a candidate that has come or gone. If the shard has a holder, that
+// matters only if it can change the shard's max_lag, or if the shard has marks or a lasting record.
 func (t *Table) noteCandidate(id lease.ShardID, c lease.Candidate) {
 	if s := t.Shard(id); s.Token == 0 || c.Bounded || s.Lasting || t.Marked(id) {
 		t.Touch(id)

@@ -16,8 +16,8 @@ import (
 //
 // It does take room in the table, and is the first thing to be evicted.
 
-// KeepAll ends the candidacies of an incarnation that is over. What that one has not confirmed of its predecessor's goes, unless it
-// never came to stand.
+// KeepAll ends the candidacies of an incarnation that is over, and keeps them for the next. Candidacies that were kept
+// from its predecessor, and that it never confirmed, are dropped. They stay if this incarnation never stood for anything.
 func (t *Table) KeepAll(n *lease.Node) {
 	if t.UnderFormerRules() {
 		t.FormerCandidacies().keepAll(n)
@@ -40,7 +40,7 @@ func (t *Table) standAllDown(n *lease.Node) {
 	t.NoteKept(n)
 }
 
-// confirm has the node stand for its next few kept candidacies, if those are the ones that it means.
+// confirm has the node stand for its next few kept candidacies, if those match the digest that it has sent.
 func (t *Table) confirm(n *lease.Node, digest *pb.CandidacyDigest, within pb.Prefixes) *pb.Refusal {
 	next := n.KeptStands()
 	next = next[:min(len(next), int(digest.Count))]
@@ -82,7 +82,7 @@ func (t *Table) DropKept(n *lease.Node) {
 	t.NoteKept(n)
 }
 
-// NoteKept takes a node whose count of kept candidacies, or of Stands, may have changed.
+// NoteKept stores where the node's kept candidacies begin. It must be called whenever the count of its standing or its kept ones may have changed.
 func (t *Table) NoteKept(n *lease.Node) {
 	switch from := uint32(len(n.Stands)); {
 	case n.KeptCount == 0 && n.KeptFrom != nil:

@@ -21,7 +21,7 @@ func overShare(n *lease.Node, of string, limit int) *pb.Refusal {
 	return pb.Refuse(pb.Reason_INVALID, "node %s would have more than one node's limit of %d %s", n.Name, limit, of)
 }
 
-// RoomForNode always has room for one that the table has.
+// RoomForNode refuses a new node if the table is full. It never refuses a node that the table has.
 func (t *Table) RoomForNode(name string) *pb.Refusal {
 	if t.NodeNamed(name) == nil && t.NodeCount() >= t.Limits.Nodes {
 		return full("nodes", t.Limits.Nodes)
@@ -29,7 +29,7 @@ func (t *Table) RoomForNode(name string) *pb.Refusal {
 	return nil
 }
 
-// RoomForLease counts those of the node's earlier incarnations too, or it could have a share for each.
+// RoomForLease refuses a lease beyond the node's share. It counts the leases of earlier incarnations too, or a node could have a share for each.
 func (t *Table) RoomForLease(n *lease.Node, s *lease.Shard) *pb.Refusal {
 	switch {
 	case len(n.Held) >= t.Limits.Share:
@@ -40,7 +40,7 @@ func (t *Table) RoomForLease(n *lease.Node, s *lease.Shard) *pb.Refusal {
 	return nil
 }
 
-// RoomForShards refuses so many more if the table would have too many.
+// RoomForShards refuses to add so many shards if the table would then have too many.
 func (t *Table) RoomForShards(added int) *pb.Refusal {
 	excess := t.ShardCount() + added - t.Limits.Shards
 	// An absent shard stays until TakeChanges, which servers call at different points in the log. It must not count.
@@ -55,7 +55,7 @@ func (t *Table) RoomForShards(added int) *pb.Refusal {
 	return nil
 }
 
-// RoomForCandidacies always has room for those that the node has already.
+// RoomForCandidacies refuses candidacies beyond the limits of a shard, a node or the table. It never refuses those for which the node stands already.
 func (t *Table) RoomForCandidacies(n *lease.Node, ids []lease.ShardID) *pb.Refusal {
 	var added, kept, shards int
 	for _, id := range ids {
@@ -95,7 +95,7 @@ func (t *Table) Hoards(c *pb.Call) bool {
 	}
 }
 
-// ShardsOf returns their names.
+// ShardsOf returns the names of the candidacies' shards.
 func ShardsOf(candidacies []*pb.Candidacy) []string {
 	names := make([]string, len(candidacies))
 	for i, c := range candidacies {

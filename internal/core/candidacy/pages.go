@@ -32,7 +32,7 @@ type Page struct {
 	Record []byte
 }
 
-// TakePages returns those that have changed since the last call.
+// TakePages returns the pages that have changed since the last call.
 func (t *Table) TakePages() (pages []Page) {
 	slices.SortFunc(t.dirtyPages, func(a, b page) int { return cmp.Or(cmp.Compare(a.node, b.node), cmp.Compare(a.number, b.number)) })
 	for _, p := range slices.Compact(t.dirtyPages) {

@@ -24,7 +24,7 @@ func (r *restarts) companyOf(n lease.NodeID) *uint8 {
 	return &r.company[n]
 }
 
-// ForgetCompany takes a node whose id is about to be freed.
+// ForgetCompany drops what is noted under a node's id, which is about to be freed.
 func (t *Table) ForgetCompany(n *lease.Node) { *t.restarts.companyOf(n.ID) = 0 }
 
 // Restarting reports whether some node may be about to stand again, for shards that the table no longer knows of.
@@ -32,12 +32,12 @@ func (t *Table) Restarting(now mono.Instant) bool {
 	return len(t.restarts.pending) > 0 && now.Sub(t.restarts.latest) < lease.OneReturn
 }
 
-// NoteRestart takes a registration that is about to withdraw a node's candidacies.
+// NoteRestart is called when a node registers again, just before that withdraws its candidacies.
 func (t *Table) NoteRestart(now mono.Instant, n *lease.Node) {
 	t.NoteReturn(now, n)
 	n.Restart = lease.Restart{At: now, Company: cmp.Or(int(*t.restarts.companyOf(n.ID)), math.MaxInt)}
 	if !t.Restarting(now) {
-		clear(t.restarts.pending) // They do not mean to stand.
+		clear(t.restarts.pending) // The nodes that registered so long ago do not mean to stand again.
 	}
 	if len(n.Stands) > 0 {
 		t.restarts.pending[n.ID] = true
@@ -45,7 +45,7 @@ func (t *Table) NoteRestart(now mono.Instant, n *lease.Node) {
 	}
 }
 
-// noteCompany takes a shard that has gained a candidate.
+// noteCompany is called when a shard has gained a candidate. It raises each candidate's count of the most company that it has had.
 func (t *Table) noteCompany(s *lease.Shard) {
 	for _, c := range s.Candidates {
 		most := t.restarts.companyOf(c.Node)

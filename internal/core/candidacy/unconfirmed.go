@@ -12,7 +12,7 @@ import (
 //
 // A fleet that returns would otherwise leave every shard with no candidate for a moment, and each would be stored and reviewed twice more.
 
-// LeaveUnconfirmed takes a node whose incarnation is being superseded, and reports whether it has left its candidacies in place.
+// LeaveUnconfirmed is called when a node's incarnation is superseded. It leaves a suspected node's candidacies in place, and reports whether it did.
 func (t *Table) LeaveUnconfirmed(n *lease.Node) bool {
 	if !n.Suspected() || len(n.Stands) == 0 {
 		t.KeepAll(n)
@@ -44,7 +44,7 @@ func (t *Table) EndUnconfirmed(n *lease.Node) {
 	}
 }
 
-// TakeUnconfirmed returns the nodes that have become so since the last call.
+// TakeUnconfirmed returns the nodes that have become Unconfirmed since the last call.
 func (t *Table) TakeUnconfirmed() (nodes []lease.NodeID) {
 	nodes, t.unconfirmed = t.unconfirmed, nil
 	return nodes

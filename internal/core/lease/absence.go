@@ -14,10 +14,10 @@ import (
 type Ending uint8
 
 const (
-	Unknown     Ending = iota // It has had none, or this server has restarted since.
+	Unknown     Ending = iota // The shard has had no lease, or this server has restarted since.
 	Lost                      // It ran out, or its holder was proven dead.
 	TooLate                   // It was revoked because its holder's answers came too late.
-	Released                  // With no reason given.
+	Released                  // Its holder released it, and gave no reason.
 	ReplicaDown               // It was released because the replica had stopped.
 	NeverLed                  // It was released because the promotion had failed.
 	HandedOver                // It was released by plan, or for a move.
@@ -43,7 +43,7 @@ type Restart struct {
 // A fleet that has been away is all back within about this long, so absences that end within it are one event.
 const OneReturn = 10 * time.Second
 
-// followedBy keeps a stumble just after a long absence from hiding it.
+// followedBy returns the absence to remember after another one. A short absence just after a long one must not hide the long one.
 func (a Absence) followedBy(next Absence) Absence {
 	if next.Length == 0 || next.Length < a.Length && next.Ended.Sub(a.Ended) < OneReturn {
 		return a
@@ -53,14 +53,14 @@ func (a Absence) followedBy(next Absence) Absence {
 
 // returns is what is known of the whole fleet's absences.
 type returns struct {
-	outage Absence // The servers' last.
+	outage Absence // The last time in which the servers were away.
 	// When a node last came back, how many had done so in quick succession, and when that last made a crowd.
 	latest    mono.Instant
 	inARow    int
 	crowdedAt mono.Instant
 }
 
-// NoteOutage takes a time in which the cluster did not serve.
+// NoteOutage records a time in which the cluster did not serve.
 func (t *Table) NoteOutage(a Absence) {
 	t.returns.outage = t.returns.outage.followedBy(a)
 }
@@ -100,7 +100,7 @@ func (n *Node) LastHeard() mono.Instant {
 	return n.missedSince
 }
 
-// noteMissed takes a node that the log is about to give up on.
+// noteMissed records when a node was last heard. It is called just before the log suspects the node, or ends its incarnation.
 func (t *Table) noteMissed(now mono.Instant, n *Node) {
 	switch {
 	case !n.Expected():
@@ -111,7 +111,7 @@ func (t *Table) noteMissed(now mono.Instant, n *Node) {
 	}
 }
 
-// NoteReturn takes a sign of life, before that has changed the node.
+// NoteReturn records that a node is back from an absence, if it was away. It must be called before the sign of life changes the node.
 func (t *Table) NoteReturn(now mono.Instant, n *Node) {
 	if length := now.Sub(n.LastHeard()) - n.patience(); length > 0 && (t.leaderState != nil || !n.Expected()) {
 		n.Absence = n.Absence.followedBy(Absence{now, length})

@@ -27,7 +27,7 @@ type restOfRecord struct {
 	whole *wire.Shard // In place of all else, if the record has any other field.
 }
 
-// RecordOf keeps no reference to s.
+// RecordOf returns the ShardRecord for a stored shard, and keeps no reference to s.
 func RecordOf(s *wire.Shard) ShardRecord {
 	return ShardRecord{Name: s.Name, rest: &restOfRecord{whole: proto.CloneOf(s)}}
 }
@@ -52,7 +52,7 @@ func (r *ShardRecord) Expand(room *wire.Shard) *wire.Shard {
 type Touch struct {
 	Ended Token
 	Shard ShardID
-	// Its record of package records has changed.
+	// The shard's record in package records has changed.
 	Recorded bool
 }
 

@@ -6,7 +6,8 @@ import (
 	"tenure/internal/core/mono"
 )
 
-// A leader confirms its quorum several times in this long, and its followers hear from it as often.
+// maxCredit is how long a Clock runs on after the last sign of service. A leader confirms its majority
+// several times in this long, and its followers hear from it as often.
 const maxCredit = 250 * time.Millisecond
 
 // A Clock counts the time during which a holder could have renewed. It stops soon after the last sign
@@ -30,11 +31,11 @@ func (c *Clock) Served(now mono.Instant) Absence {
 	return Absence{c.reading, stopped}
 }
 
-// Behind takes for how long the oldest renewal at any server has gone unanswered. A server's own queue is no evidence against a node.
+// Behind records how long the oldest renewal at any server has gone unanswered. A server's own queue is no evidence against a node.
 func (o *LeaderState) Behind(by time.Duration) { o.behind = by }
 
-// heardThrough is the instant as of which a node is found silent, and its leases to have run out. It is never later than now, so
-// it only puts those off. A node that the log has given up on was silent while we kept up, and its leases end on time.
+// heardThrough is the instant up to which the servers have read their renewals. Silences and expiries are judged as of then, which
+// can only put them off. A node that the log has given up on fell silent while the servers kept up, so its leases end on time.
 func (o *LeaderState) heardThrough(now mono.Instant, n *Node) mono.Instant {
 	if !n.Expected() {
 		return now

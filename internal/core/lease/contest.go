@@ -29,9 +29,9 @@ type Contest struct {
 type tenancy struct {
 	// When it last sent a call that only the process itself sends. A watchdog renews by name for one that has died.
 	beat mono.Instant
-	// This leader has heard it since it registered, and since leavingUntil.
+	// This leader has heard the process since it registered, and since leavingUntil.
 	stays bool
-	// It has given something up, and a call that comes before this instant may have been sent before it left.
+	// The process has released a lease or changed its candidacies. A call that comes before this instant may have been sent before it left.
 	leavingUntil mono.Instant
 	// When a process that waits for the name last asked for it, or will ask again. The node counts as heard until then. Otherwise it would
 	// seem dead in the middle of a restart, and a replica that is behind could be chosen in its place.
@@ -39,7 +39,7 @@ type tenancy struct {
 	contest *Contest // The latest.
 }
 
-// NoteParting takes a node that has just released a lease or changed its candidacies.
+// NoteParting records that a node has just released a lease or changed its candidacies, and so may be stopping.
 func (n *Node) NoteParting(now mono.Instant) {
 	if n.idle() {
 		n.stays = false
@@ -47,7 +47,7 @@ func (n *Node) NoteParting(now mono.Instant) {
 	}
 }
 
-// NoteAsking takes a node that asks for a lease, and so is not leaving.
+// NoteAsking records that a node asks for a lease, and so is not stopping.
 func (n *Node) NoteAsking() {
 	n.stays = true
 	n.leavingUntil = 0
@@ -58,7 +58,7 @@ func (n *Node) idle() bool {
 	return n.usable == 0 && standing == 0
 }
 
-// noteLife takes a call from the node's current incarnation.
+// noteLife records that a call has come from the node's current incarnation.
 func (n *Node) noteLife(now mono.Instant) {
 	n.heard = now
 	n.stays = now >= n.leavingUntil
@@ -81,7 +81,7 @@ func (o *LeaderState) keepsName(now mono.Instant, n *Node) bool {
 	return o.heardThrough(now, n) <= n.heard.Add(n.patience()) || n.usable > 0 && !o.forewarn(n)
 }
 
-// Contested reports whether a registration must wait for the name's current process. A copy of one that has taken effect need not.
+// Contested reports whether a registration must wait for the name's current process. A copy of a registration that has taken effect never waits.
 func (o *LeaderState) Contested(now mono.Instant, r *pb.RegisterRequest) bool {
 	n := o.NodeNamed(r.Node)
 	return n != nil && n.ToldOf(r) == nil && o.keepsName(now, n)

@@ -35,7 +35,7 @@ func (t *Table) unrenewable(s *Shard) bool {
 	return n.Suspected() || !s.HeldBy(n)
 }
 
-// HasUnrenewable reports whether that is so of any of the node's leases.
+// HasUnrenewable reports whether the log rules out renewing any of the node's leases.
 func (n *Node) HasUnrenewable() bool { return len(n.Held) > n.usable || n.Suspected() && n.usable > 0 }
 
 // startCountdown sets this server's deadlines for the node's leases, which are about to become unrenewable.
@@ -80,7 +80,7 @@ func (t *Table) storedTimeLeft(s *Shard) time.Duration {
 func (t *Table) ApplyWarn(m *wire.Warn) {
 	if n := t.NodeNamed(m.Node); n != nil {
 		t.EditNode(n).Warned = true
-		n.visit.lookedAt = 0 // The last look was put off for this.
+		n.visit.lookedAt = 0 // The sweep put off its last look at the node's leases until this warning was applied.
 		t.reschedule(n)
 	}
 }

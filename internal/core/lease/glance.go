@@ -9,7 +9,7 @@ import (
 // A Glance is all that the choice of a holder needs to know of a node, in one place. The same facts are spread over six cache lines in a Node,
 // and a storm asks for them millions of times.
 type Glance struct {
-	Live     bool // And it is not Unconfirmed.
+	Live     bool // The node is LeaderState.Live, and is not Unconfirmed.
 	Drained  bool
 	Held     int32
 	Name     string
@@ -20,7 +20,7 @@ type Glance struct {
 	until mono.Instant // Time alone will not change it before then. A command that edits the node, or a sign of life, sets this to zero.
 }
 
-// Glance is good until the next command or call.
+// Glance returns a node's Glance, which is good until the next command or call.
 func (o *LeaderState) Glance(now mono.Instant, id NodeID) *Glance {
 	g := &o.glances[id]
 	if now >= g.until {

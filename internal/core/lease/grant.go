@@ -17,13 +17,13 @@ func GrantAnswer(token Token) *pb.Answer {
 	return &pb.Answer{Response: &pb.Answer_Acquire{Acquire: &pb.AcquireResponse{Token: uint64(token)}}}
 }
 
-// terms are what an acquire or an accept asks for.
+// Terms are what an acquire or an accept asks for.
 type Terms struct {
 	TTL     time.Duration
 	Request uint64
 }
 
-// TermsOf takes an acquire or an accept.
+// TermsOf returns what an acquire or an accept asks for.
 func TermsOf(r interface {
 	GetTtl() *durationpb.Duration
 	GetRequestId() uint64
@@ -48,7 +48,7 @@ func (t *Table) RefuseLease(n *Node, s *Shard, shard string, r Terms) *pb.Refusa
 	return nil
 }
 
-// NoteRequest takes a later request id, under which a shard's lease has been renewed.
+// NoteRequest records that a shard's lease has been renewed under a later request id.
 func (t *Table) NoteRequest(id ShardID, request uint64) {
 	s := t.EditShard(id)
 	s.request = request
@@ -146,7 +146,7 @@ func (t *Table) drop(id ShardID) {
 	}
 }
 
-// enrol adds a lease that has just been granted or loaded to what its node knows of all its leases.
+// enrol adds a lease that has just been granted or loaded to its node's totals, which let one heartbeat keep all of the node's leases.
 func (t *Table) enrol(n *Node, s *Shard) {
 	if s.HeldBy(n) {
 		n.tokenSum += uint64(s.Token)
@@ -156,7 +156,7 @@ func (t *Table) enrol(n *Node, s *Shard) {
 	t.include(n, s)
 }
 
-// disown takes from the node's sum a lease that is about to end or be revoked.
+// disown removes from the node's totals a lease that is about to end or be revoked.
 func (n *Node) disown(s *Shard) {
 	if s.HeldBy(n) {
 		n.tokenSum -= uint64(s.Token)

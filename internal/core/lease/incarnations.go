@@ -47,7 +47,7 @@ func (t *Table) Deregister(now mono.Instant, r *pb.DeregisterRequest) *pb.Refusa
 	return nil
 }
 
-// EndIncarnation leaves the node's leases to run out.
+// EndIncarnation ends the node's present process. Its leases are not released: they can no longer be renewed, and they run out.
 func (t *Table) EndIncarnation(now mono.Instant, n *Node) {
 	t.startCountdown(now, n, mono.AtLeast(pb.MaxTTL))
 	t.observer.IncarnationEnding(n)
@@ -62,5 +62,5 @@ func (s *Shard) releasedBy(r *pb.DeregisterRequest) bool {
 	return s.incarnation == Incarnation(r.Incarnation) && (r.GetReleaseAll() || s.Token == Token(r.GetReleaseToken()))
 }
 
-// Dead reports whether the log has given the node up, and every lease of it has ended.
+// Dead reports whether the log has suspected the node or ended its incarnation, and every lease of the node has ended.
 func (n *Node) Dead() bool { return !n.Expected() && len(n.Held) == 0 }

@@ -28,7 +28,7 @@ type nodeIndex struct {
 // restingIDs gives a leader time to drop what it knew under an id, such as the node's part in a canvass.
 const restingIDs = 4096
 
-// AddNode takes the record of a node that the table lacks.
+// AddNode adds a node that the table lacks.
 func (x *nodeIndex) AddNode(record *wire.Node) *Node {
 	n := &Node{Node: record, ID: NodeID(len(x.nodes)), observed: observed{horizon: noHorizon}}
 	if len(x.freeNodes) > x.RestingIDs {
@@ -44,7 +44,7 @@ func (x *nodeIndex) AddNode(record *wire.Node) *Node {
 	return n
 }
 
-// RemoveNode takes a node that has no shards. Whoever still has its id finds one with no name, which has been deregistered.
+// RemoveNode removes a node that has no shards. Whoever still has its id finds a node with no name, which has been deregistered.
 func (x *nodeIndex) RemoveNode(n *Node) {
 	if len(n.Held) > 0 {
 		panic(fmt.Sprintf("node %s is removed with %d leases", n.Name, len(n.Held)))
@@ -184,7 +184,7 @@ func (x *shardIndex) Touch(id ShardID) *Shard {
 	return s
 }
 
-// RemoveShard takes one that is absent.
+// RemoveShard removes a shard that is Absent.
 func (x *shardIndex) RemoveShard(id ShardID) {
 	if s := x.Shard(id); s.Token != 0 {
 		panic(fmt.Sprintf("shard %s is removed with token %d", s.Name, s.Token))
@@ -214,7 +214,7 @@ func (x *shardIndex) ShardsAccepted(n *Node, all []string) []ShardID {
 	return x.confirm(ids, all)
 }
 
-// confirm corrects each guess but a zero.
+// confirm checks each guessed id against its shard's name, and corrects those that are wrong. It leaves a zero as it is.
 func (x *shardIndex) confirm(ids []ShardID, all []string) []ShardID {
 	x.Prefetch(ids)
 	x.PrefetchNames(ids)

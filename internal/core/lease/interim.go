@@ -24,7 +24,7 @@ import (
 // incarnation gives no time: a server that is not in office counts a whole ttl from applying it (Table.countDown), and
 // if B's log lacks the entry, that is after B's confirmation. verify/models has searched all of this, in the small.
 
-// forewarn reports whether the node may be suspected, or have its leases expired. If not, it sees to the warning.
+// forewarn reports whether the node may be suspected, or have its leases expired. If the node lacks the warning for that, it proposes one.
 func (o *LeaderState) forewarn(n *Node) (stands bool) {
 	switch {
 	case o.warning[n.Name] > 0: // If that is a Clear, a later leader could have it and lack what follows.
@@ -50,12 +50,12 @@ func (o *LeaderState) proposeClear(n *Node) {
 type Interim struct {
 	table *Table
 
-	// What the commands foreseen may do, if they commit.
+	// These fields say what the commands that Foresee was shown may do, if they commit.
 	changing map[string]bool
 	ending   map[Token]bool
 	revoking map[string]tokenSet // By node.
 	unsummed map[string]bool     // The nodes whose sums of tokens may change.
-	unknown  bool                // Anything at all.
+	unknown  bool                // One of the commands is of an unknown kind, and so may do anything.
 }
 
 func (t *Table) BeginInterim() *Interim {
@@ -65,7 +65,7 @@ func (t *Table) BeginInterim() *Interim {
 	return &Interim{table: t, changing: map[string]bool{}, ending: map[Token]bool{}, revoking: map[string]tokenSet{}, unsummed: map[string]bool{}}
 }
 
-// Foresee takes a command that is in the log, and may or may not commit. One that it does not know stops all renewals.
+// Foresee notes a command that is in the log, and may or may not commit. A command of an unknown kind stops all renewals.
 func (i *Interim) Foresee(cmd *wire.Command) {
 	switch k := cmd.Kind.(type) {
 	case *wire.Command_Call:
@@ -116,7 +116,7 @@ func (i *Interim) foreseeCall(c *pb.Call) {
 	case *pb.Call_Ban: // If the name is not a node's, a namesake only has to wait.
 		i.changing[r.Ban.Name] = true
 	case *pb.Call_Revoke, *pb.Call_Quorum: // The leader answers these by way of its own commands.
-	case *pb.Call_Forget: // As an Evict.
+	case *pb.Call_Forget: // It is harmless for the same reason as an Evict.
 	case *pb.Call_Policy, *pb.Call_AcceptShardLoss, *pb.Call_Rebuilt, *pb.Call_Follows, *pb.Call_Sponsor, *pb.Call_OldNodesStopped:
 	case *pb.Call_Pause, *pb.Call_Resume, *pb.Call_Retire, *pb.Call_Keyspace:
 	case *pb.Call_Stand, *pb.Call_Move, *pb.Call_Drain, *pb.Call_Rebalance, *pb.Call_SetSpares, *pb.Call_Put, *pb.Call_Delete:
@@ -166,7 +166,7 @@ func (i *Interim) heartbeat(n *Node, r *pb.HeartbeatRequest) *pb.Answer {
 		}
 	}
 	revoked, kept := n.mayKeep(r, i.revoking[n.Name])
-	if r.IfTokenSum != nil && i.unsummed[n.Name] { // The table's may be out of date.
+	if r.IfTokenSum != nil && i.unsummed[n.Name] { // The table's sum of tokens may be out of date.
 		revoked, kept = nil, false
 	}
 	response := &pb.HeartbeatResponse{Kept: kept, Withheld: inOrder(ending, revoked), Interim: true}

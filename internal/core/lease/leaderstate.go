@@ -13,8 +13,8 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// A LeaderState is one leader's term of deciding about leases. Its decisions are sound only if the caller
-// keeps three rules:
+// A LeaderState decides about leases for one leader, in one term. A leader "takes office" when it begins one (BeginOffice),
+// which is some time after Raft has elected it. The decisions are sound only if the caller keeps three rules:
 //
 //   - take office after applying an entry of the leader's own term, so that the table has all that
 //     earlier leaders committed;
@@ -32,8 +32,8 @@ type LeaderState struct {
 	revoking map[string]tokenSet // By node.
 	changing map[string]int
 	dying    map[process]int                 // By incarnation, since a proof of death may come when its successor is leading.
-	warning  map[string]int                  // Warn and Clear, for which only the sweep waits.
-	counted  func(cmd *wire.Command, by int) // Is told of each proposal, and then of its end.
+	warning  map[string]int                  // The Warn and Clear proposals of each node. Only the sweep waits for these.
+	counted  func(cmd *wire.Command, by int) // It is called with +1 for each proposal, and with -1 when the proposal ends.
 
 	lateness     lateness
 	unheard      []unheard
@@ -44,7 +44,7 @@ type LeaderState struct {
 	// The expiries that are not yet applied, by node, and how many leases they name. The tokens of each are in order.
 	expiring       map[string][]*wire.Expire
 	expiringLeases int
-	sweeping       bool // The last sweep left more.
+	sweeping       bool // More leases had run out than the last sweep could take.
 }
 
 type process struct {
@@ -52,7 +52,8 @@ type process struct {
 	incarnation uint64
 }
 
-// BeginOffice costs a step for each node, and none for a shard. It calls counted with +1 for each proposal, and with -1 when that is applied or withdrawn.
+// BeginOffice makes the LeaderState of a new term, and starts the count of every renewable lease again. That costs a step for each
+// node, and none for a shard. It calls counted with +1 for each proposal, and with -1 when the proposal is applied or withdrawn.
 func (t *Table) BeginOffice(now mono.Instant, promises Promises, counted func(cmd *wire.Command, by int)) *LeaderState {
 	if t.leaderState != nil {
 		panic("a leader takes office before the last has left")
@@ -153,8 +154,8 @@ func (n *Node) Expected() bool { return !n.Suspected() && !n.Deregistered }
 
 func (n *Node) silent(now mono.Instant) bool { return now > n.silentAfter() }
 
-// silentAfter is when the node will have missed two heartbeats. The first must also be later than a stall of our
-// own could make it seem, or each stall would have the whole fleet suspected.
+// silentAfter is when the node will have missed two heartbeats. The first must be overdue by more than
+// a stall of this server could explain, or each stall would have the whole fleet suspected.
 func (n *Node) silentAfter() mono.Instant { return max(n.heard, n.awaited).Add(n.patience()) }
 
 func (n *Node) patience() time.Duration { return n.Interval() + max(n.Interval(), maxCredit) }

@@ -13,13 +13,13 @@ import (
 
 // Promises is the leader's account of what sponsors may have promised. Package sponsors keeps it.
 type Promises interface {
-	// Unrenewable takes a node one of whose leases the present command makes so. No earlier retraction counts for its leases any more.
+	// Unrenewable is called when the present command makes one of the node's leases unrenewable. Earlier retractions then count no longer.
 	Unrenewable(n *Node)
 	// Sponsored reports whether the lease has sponsors.
 	Sponsored(n *Node, s *Shard) bool
-	// RunOutAt is when one of those has no promise left for an unrenewable lease, or Never until one has retracted.
+	// RunOutAt is when one sponsor of an unrenewable lease has no promise left. It is Never until a sponsor has retracted.
 	RunOutAt(n *Node, s *Shard) mono.Instant
-	// AllRunOutBy is no earlier than that of any unrenewable lease of the node's.
+	// AllRunOutBy is no earlier than RunOutAt for any unrenewable lease of the node.
 	AllRunOutBy(n *Node) mono.Instant
 }
 
@@ -37,19 +37,19 @@ func (o *LeaderState) PromisedUntil(n *Node, s *Shard) mono.Instant {
 // Renewable reports whether the log would let the shard's lease be renewed.
 func (t *Table) Renewable(s *Shard) bool { return !t.unrenewable(s) }
 
-// Incarnation is the one to which the shard's lease was granted.
+// Incarnation returns the process to which the shard's lease was granted.
 func (s *Shard) Incarnation() uint64 { return uint64(s.incarnation) }
 
 // ShardOf returns the shard that a live token is of, or else the one with id zero.
 func (t *Table) ShardOf(token Token) *Shard { return t.Shard(t.tokens.Shard(uint64(token))) }
 
-// ShardsOf returns the ids of those.
+// ShardsOf returns the id of the shard of each token, or zero for a token that is not live.
 func (t *Table) ShardsOf(tokens []uint64) []ShardID { return t.tokens.Shards(tokens, nil) }
 
 // PrefetchLeases fetches what says when the node's leases end.
 func (t *Table) PrefetchLeases(n *Node) { t.prefetchGrants(n.Held) }
 
-// RestartTTL is for a revoked lease whose holder is said to be stopped. Its last promises may be only a moment old.
+// RestartTTL waits a whole ttl more for a revoked lease whose holder is said to be stopped. Its sponsors may have promised a moment ago.
 func (t *Table) RestartTTL(now mono.Instant, s *Shard) {
 	n := t.nodes[s.Holder]
 	s.extend(now)
@@ -60,8 +60,8 @@ func (t *Table) RestartTTL(now mono.Instant, s *Shard) {
 
 // The rest of this file decides only when to look and what to log, and does not bear on safety.
 
-// awaitPromises takes a node with leases that have run out but for promises. It sees that those become unrenewable, and puts
-// the next look off, since the wait may be for an operator.
+// awaitPromises is called for a node whose leases are past their deadlines, and are kept only by sponsors' promises. It has those
+// leases made unrenewable, so that sponsors can retract. It also puts off the next look, since the wait may be for an operator.
 func (o *LeaderState) awaitPromises(now mono.Instant, n *Node) {
 	next := now.Add(pb.MinTTL)
 	var renewable []uint64
@@ -83,7 +83,7 @@ func (o *LeaderState) awaitPromises(now mono.Instant, n *Node) {
 	}
 }
 
-// LookAgain takes a node for which a sponsor has retracted.
+// LookAgain has the sweep look at a node's leases soon, because one of its sponsors has retracted.
 func (o *LeaderState) LookAgain(n *Node) {
 	n.visit.lookedAt = 0
 	o.reschedule(n)

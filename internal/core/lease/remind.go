@@ -31,7 +31,7 @@ func (o *LeaderState) Remind(returned bool) {
 	}
 }
 
-// proposeReminder speaks for every lease that is unrenewable when it is applied. So no proposal ahead of it may add to those.
+// proposeReminder logs how long the node's unrenewable leases have left. No proposal ahead of it may make another lease unrenewable.
 func (o *LeaderState) proposeReminder(now mono.Instant, n *Node) {
 	if o.inFlux(n.Name, n.Incarnation) || len(o.revoking[n.Name]) > 0 {
 		return
@@ -48,7 +48,7 @@ func (o *LeaderState) proposeReminder(now mono.Instant, n *Node) {
 	}
 }
 
-// ApplyRemind applies the command.
+// ApplyRemind shortens this server's countdown of a node's unrenewable leases to the time that the leader has logged.
 func (t *Table) ApplyRemind(now mono.Instant, m *wire.Remind) {
 	n := t.NodeNamed(m.Node)
 	if n == nil {
@@ -63,8 +63,8 @@ func (t *Table) ApplyRemind(now mono.Instant, m *wire.Remind) {
 	t.survey(n)
 }
 
-// outdateReminder is for when another of the node's leases becomes unrenewable. The stored reminder does not speak for that one,
-// and a server that restarted would cut it short.
+// outdateReminder drops the node's stored reminder, because another of its leases is becoming unrenewable. The
+// reminder says nothing of that lease, and a server that restarted and went by it would end the lease too early.
 func (t *Table) outdateReminder(n *Node) {
 	if n.RemindedRemainingNs != 0 {
 		t.EditNode(n).RemindedRemainingNs = 0

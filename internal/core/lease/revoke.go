@@ -35,7 +35,7 @@ func (s tokenSet) with(token Token) tokenSet {
 	return s
 }
 
-// ApplyRevoke applies the command.
+// ApplyRevoke makes the leases that the command names unrenewable, and starts their countdown.
 func (t *Table) ApplyRevoke(now mono.Instant, m *wire.Revoke) {
 	n := t.NodeNamed(m.Node)
 	if n == nil {
@@ -118,7 +118,7 @@ func (o *LeaderState) Revoke(r *pb.RevokeRequest) *pb.Answer {
 	return nil
 }
 
-// revokeLate is for leases that their node does not renew in time.
+// revokeLate proposes to revoke leases that their node does not renew in time.
 func (o *LeaderState) revokeLate(n *Node, tokens []uint64) {
 	for some := range slices.Chunk(tokens, pb.MaxShards) {
 		o.Propose(&wire.Command{Kind: &wire.Command_Revoke{Revoke: &wire.Revoke{Node: n.Name, Tokens: some, Late: true}}})
@@ -177,7 +177,7 @@ func (o *LeaderState) Late(now mono.Instant, n *Node) bool {
 	return found && late.incarnation == n.newest() && late.by(now, n) > lateGrace
 }
 
-// revokeIfLate takes what a heartbeat says, and may propose to revoke the node's leases.
+// revokeIfLate notes whether a heartbeat says that its node is late, and proposes to revoke the leases of a node that has been late for too long.
 func (o *LeaderState) revokeIfLate(now mono.Instant, n *Node, late bool) {
 	o.lateness.note(now, n, late)
 	if !o.Late(now, n) || now < o.lateness.nextRevoke || n.usable == 0 || len(o.revoking[n.Name]) > 0 {

@@ -27,8 +27,8 @@ const (
 type unheard struct {
 	id          NodeID
 	heard       mono.Instant
-	silentSince mono.Instant // Under earlier leaders too.
-	place       int          // Among the nodes that there were on taking office, by name.
+	silentSince mono.Instant // The silence may have begun under an earlier leader.
+	place       int          // Its place, by name, among the nodes that the table had when this leader took office.
 }
 
 // Inherit takes the last leader's Silences, on taking office. A node that could not reach that leader has time to reach us,
@@ -40,7 +40,7 @@ func (o *LeaderState) Inherit(now mono.Instant, silences []*wire.Silence, crowd 
 	}
 	o.nodesAtFirst = o.NodeCount()
 	for place, n := range o.byName {
-		if !n.Expected() || n.stays { // Our Interim has heard that one, so no other process may take its name yet.
+		if !n.Expected() || n.stays { // Our Interim has heard a node that stays, so no other process may take its name yet.
 			continue
 		}
 		silence := max(0, silentFor[n.Incarnation], o.silenceIn(crowd, place))
@@ -59,7 +59,7 @@ func (o *LeaderState) silenceIn(crowd *wire.Unheard, place int) time.Duration {
 	return time.Duration(crowd.Nanos)
 }
 
-// Silences has nothing to say, and costs nothing, once each node has been heard or suspected.
+// Silences returns what the next leader should know of the nodes that this one has never heard. It costs nothing once all are heard or suspected.
 func (o *LeaderState) Silences(now mono.Instant) (silences []*wire.Silence, crowd *wire.Unheard) {
 	o.unheard = slices.DeleteFunc(o.unheard, func(u unheard) bool { return o.Node(u.id).heard != u.heard || !o.Node(u.id).Expected() })
 	var seldom []*wire.Silence // Of nodes whose heartbeats are far apart. They would otherwise be the crowd for all that time.

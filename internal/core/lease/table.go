@@ -57,7 +57,7 @@ type Incarnation uint64
 // every token before it, of any shard. A renewal keeps it.
 type Token uint64
 
-// Callers find these here, beside the Table that they are of.
+// These names are repeated here, so that a caller of the Table need not import their packages.
 type (
 	NodeID    = index.NodeID
 	ShardID   = index.ShardID
@@ -78,10 +78,10 @@ type Node struct {
 
 // holdings are a node's leases, as the log has them.
 type holdings struct {
-	Held     []ShardID // By any of its incarnations.
-	tokenSum uint64    // Of the current incarnation's leases.
-	usable   int       // How many those are.
-	revoked  tokenSet  // Those of Held that are.
+	Held     []ShardID // The shards that any of its incarnations holds.
+	tokenSum uint64    // The sum of the tokens of the leases that its current incarnation may use.
+	usable   int       // How many leases its current incarnation may use.
+	revoked  tokenSet  // The tokens of the leases in Held that are revoked.
 }
 
 // observed is what this server alone knows of a node.
@@ -96,11 +96,11 @@ type observed struct {
 	tenancy
 	dirty bool // Its record has changed.
 
-	Absence     Absence      // Its last.
-	missedSince mono.Instant // When it was last heard, if the log has given it up.
-	Restart     Restart      // Its last.
+	Absence     Absence      // Its last absence.
+	missedSince mono.Instant // When it was last heard, if the log has since suspected it or ended its incarnation.
+	Restart     Restart      // Its last restart.
 	GrantedAt   mono.Instant // When it was last granted a lease.
-	Foreseen    []ShardID    // Those of the last accept that this leader has made for it.
+	Foreseen    []ShardID    // The shards of the last accept that this leader has proposed for it.
 }
 
 // A Shard is in the Table while it has a holder or a claim. It is just three cache lines, and the first has all that says when its lease ends.
@@ -122,10 +122,10 @@ type grant struct {
 	request     uint64
 	Holder      NodeID
 	revoked     bool
-	late        bool // It was revoked for its holder's lateness. Before version 9 that is not stored.
+	late        bool // The lease was revoked because its holder's answers came late. Before version 9 that is not stored.
 }
 
-// bookkeeping differs between servers.
+// bookkeeping is what this server alone keeps about a shard. It is not replicated.
 type bookkeeping struct {
 	// This is the whole deadline of an unrenewable lease, on every server. See Table.Deadline.
 	// While the shard is vacant, it is when the last lease ended.
@@ -135,7 +135,7 @@ type bookkeeping struct {
 	dirty       bool  // Its record has changed.
 }
 
-// A vacancy is what this server remembers of a vacant shard's last lease. It is not replicated.
+// A Vacancy is what this server remembers of a vacant shard's last lease. It is not replicated.
 type Vacancy struct {
 	LastHolder NodeID
 	Failover   failovers.Ref
@@ -152,7 +152,7 @@ type Table struct {
 	nodeIndex
 	shardIndex
 	tokens  index.Tokens
-	revoked int // Of the leases.
+	revoked int // How many of the leases are revoked.
 	// The addresses of the leases that were granted to an earlier incarnation of their node, at another address.
 	addresses map[ShardID]string
 
@@ -166,10 +166,10 @@ type local struct {
 	returns     returns
 	fetching    fetching
 	lastRest    *restOfRecord
-	holders     []HolderChange // Since they were last taken.
+	holders     []HolderChange // The changes of holder since TakeHolders was last called.
 }
 
-// An Observer keeps the claims in step with the leases. It can neither prevent what it is told of, nor bring it about.
+// An Observer keeps candidacies, moves and pins in step with the leases. It can neither prevent a change to a lease, nor cause one.
 type Observer interface {
 	// LeaseEnding is called just before a shard loses its holder, and LeaseEnded just after.
 	LeaseEnding(id ShardID, holder *Node, how Ending)
@@ -190,7 +190,7 @@ func New(revision uint64, observer Observer) Table {
 	}
 }
 
-// LoadLease reports false if the record names a node that the table lacks, or a lease that it has already. It keeps none of the record's strings.
+// LoadLease adds a stored lease, and keeps none of the record's strings. It reports false if the table lacks the holder, or has the lease already.
 func (t *Table) LoadLease(id ShardID, record *wire.Shard) bool {
 	s := t.Shard(id)
 	if record.Token == 0 {
@@ -290,7 +290,7 @@ type Claim interface {
 // Fence passes a claim only from the incarnation that was granted the shard's live token.
 func (t *Table) Fence(c Claim) *pb.Refusal {
 	s := t.Shard(t.ShardNamed(c.GetShard()))
-	n := t.nodes[s.Holder] // It nearly always is, and this spares a search.
+	n := t.nodes[s.Holder] // The caller is nearly always the holder, and this guess spares a search by name.
 	if n == nil || n.Name != c.GetNode() {
 		n = t.NodeNamed(c.GetNode())
 	}
@@ -313,10 +313,10 @@ func (s *Shard) Absent() bool { return s.Unused() && s.KeptCount == 0 }
 // Vacant reports whether the shard is waiting for a holder.
 func (s *Shard) Vacant() bool { return s.Token == 0 && len(s.Candidates) > 0 && !s.Retired }
 
-// LastToken is that of the shard's lease, or of its last. It is zero if the table has had the shard only since.
+// LastToken returns the token of the shard's lease, or of its last lease. It is zero if the shard has had none since it entered the table.
 func (s *Shard) LastToken() Token { return cmp.Or(s.Token, Token(s.incarnation)) }
 
-// SetLastToken is for a vacant shard. No token is drawn from it.
+// SetLastToken changes what a vacant shard remembers as its last token. New tokens come from the revision, and never from this.
 func (s *Shard) SetLastToken(token Token) {
 	if s.Token != 0 {
 		panic(fmt.Sprintf("shard %s has token %d, and is given a last one", s.Name, s.Token))
@@ -324,7 +324,7 @@ func (s *Shard) SetLastToken(token Token) {
 	s.incarnation = Incarnation(token)
 }
 
-// Terms are those of the shard's lease.
+// Terms returns the ttl and the request id of the shard's lease.
 func (s *Shard) Terms() Terms { return Terms{s.ttl, s.request} }
 
 // Superseded reports whether the shard's lease was granted to an earlier incarnation of its holder.
@@ -349,7 +349,7 @@ func (s *Shard) GrantedTo(n *Node) bool {
 
 func (n *Node) newest() Incarnation { return Incarnation(n.Incarnation) }
 
-// Candidacies counts those of the node's present incarnation, and then those that it could confirm.
+// Candidacies counts the shards that the node's present incarnation stands for, and then the kept candidacies that it could confirm.
 func (n *Node) Candidacies() (standing, kept int) {
 	if n.Unconfirmed {
 		return 0, len(n.Stands)

@@ -7,36 +7,40 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// After a power cut no seated run is left to commit a SEAT. A census then finds runs to count in their place, until one is committed.
+// After a power cut every server is in a new run, so no seated run is left to commit a SEAT entry
+// (seats.go). A Census finds runs to count in their place, until such an entry is committed.
 //
-// It names the run in which each server was heard. A run answers with its term and the end of its log, and in doing so ends. So the
-// answers are final, and they are all from disks that were there at one moment. Any server whose log has all that they may have
-// committed can then stand, in a later term, and counts the runs that have taken their places. The answers are enough in two cases:
+// The census names the run in which each server was last heard, and asks that run. A run answers with its term and
+// the end of its log, and ends by answering. So the answers are final, and they are all from disks that were there
+// at one moment. Any server whose log has all that those runs may have committed can then stand for election in a
+// later term. It counts the votes of the runs that began with the answers. The answers are enough in two cases:
 //
-//   - Seated runs, or their continued runs (continued.go), gave a majority of them. That is an election's majority, from servers that may be unable to store a vote.
+//   - Seated runs, or their continued runs (continued.go), gave a majority of the answers. That is an election's majority,
+//     though it comes from servers that may be unable to store a vote.
 //   - Every voter has answered. Each commit is on a majority of disks, and only a minority are bad, so one of the answers has it.
 //     A seated run that was not asked is an original whose copy was. Those are a minority too, and never decide again.
 //
-// Fewer will not do, since those that are away could be all the sound disks of some majority.
+// Fewer answers will not do, since the servers that are away could be all the sound disks of some majority.
 //
-// Both arguments are about the seats as they were when it was opened, its basis. A leader that was not asked may go on to write
-// another SEAT, which could give a server that has answered a vote among the old runs. So a census never overrules such an entry.
+// Both arguments are about the seats as they were when the census was opened, which are its basis. A leader that was not asked may go on
+// to write another SEAT, which could give a server that has answered a vote among the old runs. So a census never overrules such an entry.
 type Census struct{ *wire.Census }
 
-// Basis is for a census that is opened now.
+// Basis returns the basis of a census that is opened now.
 func (o Outlook) Basis() *wire.CensusBasis {
 	passing := filter(o.Applied.Config().Servers, func(s *pb.Server) bool { return o.Seat(s.Id) != o.Applied.Seat(s.Id) })
 	return &wire.CensusBasis{Applied: o.Applied.Seated, Logged: o.Logged.Seated, Passing: ids(passing)}
 }
 
-// Over reports whether a state has seats that the census did not know of, perhaps its own. There may be no census.
+// Over reports whether the census no longer applies, because a state has a SEAT entry that the census did
+// not know of. That may be the entry which the census led to. Over is also true if there is no census.
 func (c Census) Over(s State) bool {
 	return c.Census == nil || c.Basis.GetApplied().Before(s.Seated) && !s.Seated.Is(c.Basis.GetLogged())
 }
 
-// Seat is Outlook.Seat, for a server at which the census has closed.
+// Seat returns the run that counts for a server, at a server where the census has closed. It replaces Outlook.Seat there.
 func (c Census) Seat(o Outlook, id uint64) uint64 {
-	if o.Applied.Seat(id) == Vacant || o.Logged.Seat(id) == Vacant { // The next census might not ask it.
+	if o.Applied.Seat(id) == Vacant || o.Logged.Seat(id) == Vacant { // A vacant seat stays vacant, since the next census might not ask its server.
 		return o.Seat(id)
 	}
 	return c.VouchedSeat(o, id)
@@ -55,7 +59,8 @@ func (c Census) VouchedSeat(o Outlook, id uint64) uint64 {
 	}
 }
 
-// voters returns all with which anything may have been decided that the server has not applied. It may yet be given the opener's last SEAT.
+// voters returns every server whose vote may have decided something that this server has not applied. That includes a
+// server whose seat was being passed on when the census opened, since this server may yet be given that SEAT entry.
 func (c Census) voters(o Outlook) []*pb.Server {
 	applied := o.Applied.Config().Servers
 	all := slices.Concat(applied, without(o.Logged.Config().Servers, applied))
@@ -67,7 +72,8 @@ func (c Census) voters(o Outlook) []*pb.Server {
 
 // Hearsay is what a server knows of another, beside its answer.
 type Hearsay struct {
-	// Its data has been found damaged or old, and set aside. It is one of the minority of bad disks, and knows of no commit that our log lacks.
+	// The other server's data has been found damaged or old, and set aside. It is one of the minority of
+	// bad disks, and knows of no commit that our log lacks.
 	Lost bool
 	// An operator has said that its disk is not an old one. Its answer is then as good as a seated run's.
 	Vouched bool
@@ -75,7 +81,7 @@ type Hearsay struct {
 	Ahead bool
 }
 
-// Closes reports whether a server whose log ends so may count by the census.
+// Closes reports whether the answers are enough for a server whose log ends at end, so that it may count votes by the census.
 func (c Census) Closes(o Outlook, end *wire.EntryID, of func(id uint64) Hearsay) bool {
 	if o.Logged.Seated.Before(c.Basis.GetApplied()) {
 		return false
@@ -102,21 +108,22 @@ func (c Census) MostMoved(o Outlook) bool {
 	return IsQuorum(o.Applied.Config(), func(id uint64) bool { return c.GetAnswers()[id].GetMoved() })
 }
 
-// strayed reports whether a newcomer has answered with entries of a later term than a log that ends so. It can neither stand nor
-// replace our entries, so to wait for those would be to wait for ever. Nor is there need: until we have applied its joint configuration,
-// the first commit that we lack is on a majority of the voters that we know. Its answer is wanted only for its term, and to end its run.
+// strayed reports whether a newcomer, which is not a voter here yet, has answered with entries of a later term than end. The
+// newcomer can neither stand for election nor replace our entries, so to wait for its entries would be to wait for ever. Nor
+// is there any need. Until we have applied the joint configuration that makes it a voter, the first commit that we lack is on
+// a majority of the voters that we know. The newcomer's answer is wanted only for its term, and to end its run.
 func (c Census) strayed(o Outlook, id uint64, end *wire.EntryID) bool {
 	return o.Applied.Config().Server(id).GetRole() != pb.Voter && c.Answers[id].GetEnd().GetTerm() > end.GetTerm()
 }
 
-// Exceeds reports whether a server has answered with more than a log that ends so, of what can have been committed.
+// Exceeds reports whether a server's answer has entries that may have been committed, and that a log which ends at end lacks.
 func (c Census) Exceeds(id uint64, end *wire.EntryID) bool {
 	return end.Before(c.needed(c.Answers[id].GetEnd()))
 }
 
-// needed returns as much of a log as can have been committed, given its end. The longest log may be that of a sick leader, which can
-// pass it to nobody, but knows what it committed. A later leader may have committed more of it. But it did so with an entry of its
-// own term, on a majority of disks, and that asks more of a candidate than this log could.
+// needed returns the last entry of a log that can have been committed, given the log's end. The longest log may be that of a sick leader, which
+// can pass it to nobody, but knows how much it committed and has abandoned the rest. A later leader may have committed more of that log. But the
+// later leader did so with an entry of its own term, on a majority of disks, and that entry asks more of a candidate than this log could.
 func (c Census) needed(end *wire.EntryID) *wire.EntryID {
 	for _, answer := range c.Answers {
 		for _, a := range answer.GetAbandoned() {
@@ -128,7 +135,7 @@ func (c Census) needed(end *wire.EntryID) *wire.EntryID {
 	return end
 }
 
-// LatestTerm returns the last in which a run that has answered may have voted.
+// LatestTerm returns the last term in which a run that has answered may have voted.
 func (c Census) LatestTerm() (term uint64) {
 	for _, answer := range c.Answers {
 		term = max(term, answer.GetTerm())

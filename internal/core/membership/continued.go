@@ -2,17 +2,21 @@ package membership
 
 import "slices"
 
-// A census may come to nothing, and the seated runs that answered it have then ended in vain. But a run that begins with an answer has
-// forgotten nothing of the one that gave it. It is that run's continued run, and may speak for it in the next census.
+// A run ends when it answers a census, and the server goes on in a new run. That new run has forgotten nothing of the old
+// one, and is called its continued run. The runs that it continues are its forebears. If the census comes to nothing, a
+// continued run may speak for its seated forebear in the next census. Otherwise the seated runs would have ended in vain.
 //
-// The first census may have closed after all, and have counted a copy of some server. That server's seated run, or its continued run, knows nothing
-// of what the copy has promised. So a continued run names the servers of which it doubts this. Whoever closed the first census had an answer
-// from one in each majority of the seated runs that are still there, so every majority of continued runs has one that knows whom it asked.
+// There is one danger. The first census may have closed after all, and may have counted a copy of some server in place of the original. The
+// original knows nothing of what its copy has promised since, so its answer must not count as a seated run's. Each continued run therefore
+// answers with a list of doubts: the servers for which the first census asked one line of runs, and the next census asks another.
+//
+// Those lists are enough. Whoever closed the first census had an answer from at least one server in each majority of the seated
+// runs that are still there. So every majority of continued runs includes one that knows which runs the first census asked.
 
-// recentForebears are kept though they have no seat, since a SEAT that we lack may name one.
+// This many of a run's latest forebears are remembered even if they have no seat, since a SEAT entry that we lack may name one.
 const recentForebears = 2
 
-// Forebears returns those of the run that began with a server's answer.
+// Forebears returns the earlier runs for which a server's new run may speak, once the server has answered this census.
 func (c Census) Forebears(o Outlook, id uint64) (kept []uint64) {
 	all := append(slices.Clone(c.Answers[id].Forebears), c.Asked[id])
 	for i, run := range all {
@@ -23,7 +27,8 @@ func (c Census) Forebears(o Outlook, id uint64) (kept []uint64) {
 	return kept
 }
 
-// Doubted returns what the run that began with a server's answer must doubt, when it answers the next census.
+// Doubted returns the doubts that a server must give when it answers the next census, having answered
+// this one. For each doubted server it has a run that this census or an earlier one may have counted.
 func (c Census) Doubted(next Census, self uint64) map[uint64]uint64 {
 	doubted := map[uint64]uint64{}
 	for id, run := range c.Answers[self].Doubted {
@@ -44,7 +49,7 @@ func (c Census) Doubted(next Census, self uint64) map[uint64]uint64 {
 	return doubted
 }
 
-// line returns runs of a server between which only answers have come, eldest first. The asked one is among them.
+// line returns the runs of a server that this census knows to continue one another, eldest first. The run that it asked is among them.
 func (c Census) line(id uint64) (runs []uint64) {
 	if run, known := c.Eldest[id]; known {
 		runs = append(runs, run)
@@ -70,7 +75,7 @@ func (c Census) whole(o Outlook, id uint64) bool {
 
 // inherits reports whether a server's answer speaks for its seated run, and for both runs if the seat is passing.
 func (c Census) inherits(o Outlook, id uint64) bool {
-	if slices.Contains(c.Basis.GetPassing(), id) && !o.Logged.Seated.Is(c.Basis.Logged) { // We cannot tell to which run.
+	if slices.Contains(c.Basis.GetPassing(), id) && !o.Logged.Seated.Is(c.Basis.Logged) { // We cannot tell to which run the seat is passing.
 		return false
 	}
 	speaksFor := func(run uint64) bool { return c.Asked[id] == run || slices.Contains(c.Answers[id].GetForebears(), run) }

@@ -38,7 +38,7 @@ func (s State) WithSpares(r *pb.SetSparesRequest) (State, *pb.Refusal) {
 	return next, nil
 }
 
-// DeadAfter and AtMostEvery are zero while healing is off.
+// DeadAfter and AtMostEvery return the operator's settings for healing. Both are zero while healing is off.
 func (s State) DeadAfter() time.Duration   { return time.Duration(s.Spares.GetDeadAfterNs()) }
 func (s State) AtMostEvery() time.Duration { return time.Duration(s.Spares.GetAtMostEveryNs()) }
 
@@ -50,7 +50,7 @@ func (s State) mayUseSpare(step *wire.Step) bool {
 	return step.Spare == "" || s.Named(step.Spare) && !(step.Kind == wire.Step_BEGIN && s.Resting)
 }
 
-// trying completes a state whose change has just been begun or retargeted.
+// trying records which spare a change is trying. It is called when the change has just been begun or retargeted.
 func (s State) trying(step *wire.Step) State {
 	if step.Spare != "" {
 		s.LastChange().Spares = append(s.LastChange().Spares, step.Spare)

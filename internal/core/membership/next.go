@@ -23,7 +23,7 @@ const (
 
 // Health is the leader's view of one server.
 type Health struct {
-	// When its present stretch of keeping up began; mono.Never if it is down or behind.
+	// When the server's present stretch of keeping up began, or mono.Never if it is down or behind.
 	KeepingUpSince mono.Instant
 	// The lag that it is allowed, if disks or servers are too slow for the usual.
 	MaxLag time.Duration
@@ -31,13 +31,13 @@ type Health struct {
 	Live bool
 	// The spare that answers at its address and under its name, if it has lost its data.
 	Spare *pb.Server
-	// What it ran when it was last heard, or nil.
+	// The build that the server ran when it was last heard, or nil.
 	Build *pb.Build
 	// For how long the leader has expected to hear from it, and has not.
 	Silence time.Duration
 	// The voters, old and new, with which it has no link that carries packets of any size both ways.
 	CutFrom []*pb.Server
-	// And those with which it has had one for less than the ProbationTime.
+	// The voters with which it has had such a link for less than the ProbationTime.
 	NewlyLinked []*pb.Server
 }
 
@@ -140,7 +140,7 @@ func letGo(now mono.Instant, c *pb.Change, health func(id uint64) Health) []*pb.
 	})
 }
 
-// aim returns a step that aims for other voters than it was, or nil if they are the same or will not do.
+// aim returns a step that gives a change other voters to aim for. It returns nil if they are the same as before, or are not a valid set.
 func (s State) aim(kind wire.Step_Kind, was, to []*pb.Server) *wire.Step {
 	if sameIDs(was, to) || !validVoters(to) {
 		return nil

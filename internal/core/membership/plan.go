@@ -14,7 +14,7 @@ import (
 // A Sighting is what answered at an address that an operator named.
 type Sighting struct {
 	Address string
-	Found   *pb.Description // Nil if nothing did.
+	Found   *pb.Description // Nil if nothing answered.
 	Trouble string
 }
 

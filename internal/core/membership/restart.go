@@ -32,8 +32,8 @@ func Merge(a, b *wire.HighWater) *wire.HighWater {
 
 // Verified reports whether a restarted server may take part, given which others have looked at its disk and found nothing forgotten.
 //
-// Whatever it helped to decide, some majority decided with it, so confirmations that meet every majority include a server that
-// may know. One that settles for less needs only to make a majority with them.
+// Whatever the server helped to decide, a majority decided with it. So if the confirming servers include one of every majority, one of
+// them may know what the server has forgotten. If settles is set the server accepts less, and they need only make a majority with it.
 func Verified(c *pb.Configuration, self uint64, confirmed func(id uint64) bool, settles bool) bool {
 	return MeetEveryMajority(c, confirmed) || settles && IsQuorum(c, func(id uint64) bool { return id == self || confirmed(id) })
 }

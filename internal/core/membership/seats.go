@@ -19,11 +19,11 @@ import (
 //
 // Seats only ever keep a vote or an acknowledgement from counting. While every disk is honest, Raft is safe whatever they are.
 
-// Runs that are drawn are odd.
+// The numbers of runs are drawn at random, and are odd. These even numbers have special meanings.
 const (
-	// FirstRun is the one in which a server's id was drawn. It has the seat until the log says otherwise.
+	// FirstRun is the run in which a server's id was drawn. It has the seat until the log says otherwise.
 	FirstRun = 0
-	// NoRun has a seat that nobody can use for now.
+	// NoRun stands in a seat that no run can use for now.
 	NoRun = 2
 	// Vacant is NoRun, for a server that has lost its data. Nothing has been decided with it since, so no census need ask it.
 	Vacant = 4
@@ -41,7 +41,7 @@ func (s State) Seat(id uint64) uint64 {
 	return FirstRun
 }
 
-// seat completes a state that is At a SEAT entry.
+// seat returns the state with the seats that a SEAT entry has changed. The state must be At that entry.
 func (s State) seat(changed []*wire.Seat) State {
 	seats := slices.Concat(changed, s.Seats)
 	slices.SortStableFunc(seats, func(a, b *wire.Seat) int { return cmp.Compare(a.Server, b.Server) })

@@ -53,7 +53,7 @@ func (s State) upgradeTo(version uint32) *wire.Step {
 	return step
 }
 
-// Version is the cluster's.
+// Version returns the cluster's version.
 func (s State) Version() uint32 { return s.Config().VersionInForce() }
 
 // Misfit says, of a server whose name comes before it, why its build cannot serve in a cluster.

@@ -40,7 +40,7 @@ func (t *Table) Judge(c *pb.Call, of string, last uint64, alreadySo bool) (late 
 	return true, tooLate(of, alreadySo)
 }
 
-// mayBeCopy reports whether an equal request has been carried out. That something is absent does not show it: its name may be mistyped.
+// mayBeCopy reports whether an equal request has been carried out. That the request's subject is absent does not show this: its name may be mistyped.
 func (t *Table) mayBeCopy(request proto.Message) bool {
 	return t.DoneAt(pb.CallOf(request)) != 0
 }
@@ -56,7 +56,7 @@ func (t *Table) DoneAt(c *pb.Call) uint64 {
 	return 0
 }
 
-// NoteDone takes a call that has just been carried out.
+// NoteDone remembers a call that has just been carried out, so that a copy of it can be confirmed.
 func (t *Table) NoteDone(c *pb.Call) {
 	if t.FormerOrders().remembersNoCalls() {
 		return
@@ -73,10 +73,10 @@ func (t *Table) NoteDone(c *pb.Call) {
 // NoteVotersKept dates a reshape or a cancel that had nothing to change.
 func (t *Table) NoteVotersKept() { t.EditOrders().VotersKeptAt = t.Revision() }
 
-// Orders may be nil.
+// Orders returns the stored dates of operators' calls, or nil if there are none.
 func (t *Table) Orders() *wire.Orders { return t.orders }
 
-// EditOrders makes a copy, since the last may be on its way to the store.
+// EditOrders returns the record of Orders for changing. It is a fresh copy, since the last one may be on its way to the store.
 func (t *Table) EditOrders() *wire.Orders {
 	edited := &wire.Orders{}
 	proto.Merge(edited, t.orders)
@@ -90,12 +90,12 @@ func hashOfCall(c *pb.Call) uint64 {
 	return hash.Sum64()
 }
 
-// dateForMove is that of all that a move would override: another move, the end of the lease that it was meant for, or a pause.
+// dateForMove returns the date of the latest thing that a move would override: another move, the end of the lease that it was meant for, or a pause.
 func (t *Table) dateForMove(s *lease.Shard) uint64 {
 	return max(s.MovedAt, t.pausedAt(s))
 }
 
-// noteMoveTo outdates what would undo a move: a drain of its node, or rebalancing.
+// noteMoveTo makes late any older call that would undo a move: a drain of the node that it is for, or a rebalancing.
 func (t *Table) noteMoveTo(n *lease.Node) {
 	t.EditOrders().MovedAt = t.Revision()
 	if !n.Drained {
@@ -103,18 +103,19 @@ func (t *Table) noteMoveTo(n *lease.Node) {
 	}
 }
 
-// OutdateMoves takes a shard whose lease has ended or been revoked. A move that was meant for its holder must not pass for the acceptance of a loss.
+// OutdateMoves is called when a shard's lease has ended or been revoked. It makes older moves late,
+// since a move that was meant for that holder must not pass for the acceptance of a loss.
 func (t *Table) OutdateMoves(s *lease.Shard) {
 	s.MovedAt = t.Revision()
 }
 
-// outdatePauses takes a resume that has found nothing. The pause that it was meant for may be on its way.
+// outdatePauses is called when a resume has found no pause. The pause that it was meant for may still be on its way, and must then be late.
 func (t *Table) outdatePauses() {
 	t.pauses.revision = t.Revision()
 	t.toStore.Pauses = t.pauses.record()
 }
 
-// dateForErasing is that of the last sign that a shard which is not retired is still wanted, and may have newer metadata.
+// dateForErasing returns the date of the last sign that a shard is still wanted, and may have newer metadata. It is zero for a retired shard.
 func (t *Table) dateForErasing(name string) uint64 {
 	if t.Retired(name) {
 		return 0
@@ -134,7 +135,8 @@ func (t *Table) pausedAt(s *lease.Shard) (last uint64) {
 	return last
 }
 
-// dateForForget is that of all that would go with the node: its registration, its drain, moves to it, and pauses that keep shards for it.
+// dateForForget returns the date of the latest thing that would go with the node: its registration,
+// its drain, a move to it, or a pause that keeps a shard for it.
 func (t *Table) dateForForget(n *lease.Node) uint64 {
 	last := max(n.Incarnation, n.DrainedAt)
 	for _, id := range n.Stands {

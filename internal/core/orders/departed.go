@@ -50,7 +50,7 @@ type begun struct {
 // Keeps reports whether a retirement is a decision to keep the metadata.
 func Keeps(r *pb.RetireRequest) bool { return r.GetKeepMetadata() && !r.BeforeDeleting }
 
-// noteBegun takes a retirement that is being carried out.
+// noteBegun records the date of a retirement that is being carried out, against which later steps of the same deletion are judged.
 func (t *Table) noteBegun(name string, r *pb.RetireRequest) {
 	b := begun{date: r.GetIfNoneSince()}
 	if r.BeforeDeleting {
@@ -112,5 +112,5 @@ func (t *Table) RefuseLateRetire(r *pb.RetireRequest) *pb.Refusal {
 	return nil
 }
 
-// NoteDeparture takes a shard that is leaving the table.
+// NoteDeparture remembers the date of a shard that is leaving the table.
 func (t *Table) NoteDeparture(s *lease.Shard) { t.departed.note(s.Name, s.MovedAt) }

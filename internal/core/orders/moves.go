@@ -42,7 +42,8 @@ func (t *Table) nameSuccessor(r *pb.MoveRequest, id lease.ShardID, n *lease.Node
 	return true, nil
 }
 
-// acceptsLoss goes by the shard only in the logs of leaders that left the field as it came.
+// acceptsLoss reports whether a move accepts the loss of writes. The leader fills in that field.
+// Earlier leaders did not, and then the shard's state decides.
 func acceptsLoss(r *pb.MoveRequest, s *lease.Shard) bool {
 	if r.AcceptLoss != nil {
 		return *r.AcceptLoss

@@ -38,7 +38,7 @@ type toStore struct {
 	Policies    *wire.Policies
 }
 
-// New takes the stored head, or nil.
+// New returns a Table with the orders in the stored head, which may be nil.
 func New(below candidacy.Table, head *wire.Head, history *failovers.History) Table {
 	return Table{
 		Table:       below,
@@ -72,12 +72,12 @@ type Pending struct {
 	arriving spellings       // Of registrations.
 }
 
-// NewPending is for one term.
+// NewPending returns the counts for a leader's new term.
 func (t *Table) NewPending() *Pending {
 	return &Pending{t, map[drainee]int{}, map[string]int{}, map[string]int{}, spellings{}}
 }
 
-// CountOrders takes +1 for a proposal, and -1 when that is applied or withdrawn.
+// CountOrders is called with +1 for a proposal, and with -1 when the proposal is applied or withdrawn.
 func (o *Pending) CountOrders(call *pb.Call, by int) {
 	switch {
 	case call.GetRegister() != nil:

@@ -71,7 +71,7 @@ func (t *Table) PinnedTo(s *lease.Shard) lease.NodeID {
 	return t.LastHolder(s)
 }
 
-// LastHolder returns that of a vacant shard, or zero if it is not known or has been forgotten.
+// LastHolder returns the node that last held a vacant shard, or zero if that is not known or the node has been forgotten.
 func (t *Table) LastHolder(s *lease.Shard) lease.NodeID {
 	if s.Pinned {
 		return t.pauses.pins[t.ShardNamed(s.Name)]
@@ -92,7 +92,7 @@ func (t *Table) PinnedElsewhere(s *lease.Shard, n lease.NodeID) bool {
 	return owner != 0 && owner != n && s.Successor != n
 }
 
-// RefusePaused is PinnedElsewhere, by what all servers know.
+// RefusePaused refuses a node if the shard is PinnedElsewhere. It goes only by pins that are in the log, so every server decides alike.
 func (t *Table) RefusePaused(n *lease.Node, s *lease.Shard) *pb.Refusal {
 	if s.Pinned && t.PinnedElsewhere(s, n.ID) {
 		return t.RefusalForPause(s)
@@ -105,7 +105,7 @@ func (t *Table) RefusalForPause(s *lease.Shard) *pb.Refusal {
 	return pb.Refuse(pb.Reason_RESERVED, "shard %s is paused, and is kept for node %s", s.Name, t.NameOf(t.PinnedTo(s)))
 }
 
-// PinVacated takes a shard whose lease has just ended. A holder that never led is not the one for which a pause keeps it.
+// PinVacated pins a paused shard to the holder whose lease has just ended. If that holder never led, the shard keeps the pin that it had.
 func (t *Table) PinVacated(id lease.ShardID, holder *lease.Node, how lease.Ending) {
 	switch s := t.Shard(id); {
 	case !t.Paused(s):
@@ -115,7 +115,7 @@ func (t *Table) PinVacated(id lease.ShardID, holder *lease.Node, how lease.Endin
 	}
 }
 
-// Pin takes nil for a shard that is pinned to nobody.
+// Pin pins a shard to a node, or to nobody if n is nil.
 func (t *Table) Pin(id lease.ShardID, n *lease.Node) {
 	s := t.Shard(id)
 	if s.Pinned {
@@ -132,7 +132,7 @@ func (t *Table) Pin(id lease.ShardID, n *lease.Node) {
 	}
 }
 
-// UnpinAll takes a node that is being evicted.
+// UnpinAll removes the pins to a node that is being evicted.
 func (t *Table) UnpinAll(n *lease.Node) {
 	for _, id := range slices.Sorted(maps.Keys(n.PinnedShards)) {
 		t.EditShard(id)
@@ -140,7 +140,7 @@ func (t *Table) UnpinAll(n *lease.Node) {
 	}
 }
 
-// PinnedName is that of the node to which the log has pinned the shard, if any.
+// PinnedName returns the name of the node to which the log has pinned the shard, if there is one.
 func (t *Table) PinnedName(id lease.ShardID) string {
 	if !t.Shard(id).Pinned {
 		return ""
@@ -182,7 +182,7 @@ func (t *Table) Pause(now mono.Instant, r *pb.PauseRequest) *pb.Refusal {
 	return nil
 }
 
-// began reports whether a pause is the one that a copy of the request began. Another's may be of another length.
+// began reports whether an earlier copy of the request began this pause. A pause that another request began may be of another length.
 func (t *Table) began(r *pb.PauseRequest, p pause) bool {
 	return p.revision > *r.IfNoneSince && t.DoneAt(pb.CallOf(r)) == p.revision
 }

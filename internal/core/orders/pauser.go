@@ -26,7 +26,7 @@ type Pauser struct {
 	unseen   lease.ShardID
 }
 
-// NewPauser takes the way to the log.
+// NewPauser returns a Pauser that sends its commands to the log through propose.
 func (t *Table) NewPauser(propose func(*wire.Command)) *Pauser {
 	return &Pauser{table: t, propose: propose}
 }

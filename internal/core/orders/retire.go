@@ -34,12 +34,12 @@ type Retirement struct {
 	Erased   bool // Some of its metadata has been deleted.
 }
 
-// Retired reports whether a name is, whether or not it is in the table.
+// Retired reports whether a name is retired, whether or not the table has a shard of that name.
 func (t *Table) Retired(shard string) bool {
 	return len(t.retired.at) > 0 && t.retired.at[shard] != 0
 }
 
-// LoadRetirements takes them in any order.
+// LoadRetirements loads the stored retirements, which may come in any order.
 func (t *Table) LoadRetirements(all []Retirement) {
 	slices.SortFunc(all, func(a, b Retirement) int {
 		return cmp.Or(cmp.Compare(a.Revision, b.Revision), cmp.Compare(a.Shard, b.Shard))
@@ -53,7 +53,7 @@ func (t *Table) LoadRetirements(all []Retirement) {
 	}
 }
 
-// RefuseRetired takes a name too, for a shard that is not in the table.
+// RefuseRetired refuses a shard that is retired. It needs the name too, for a shard that is not in the table.
 func (t *Table) RefuseRetired(s *lease.Shard, name string) *pb.Refusal {
 	if s.Retired || s.Name == "" && t.Retired(name) {
 		return pb.Refuse(pb.Reason_INVALID, "shard %s has been retired; `tenure lease retire --undo` lets its name be used again", cmp.Or(name, s.Name))
@@ -146,7 +146,7 @@ func RefuseNotRetired(shard string) *pb.Refusal {
 	return pb.Refuse(pb.Reason_NOT_FOUND, "shard %s is not retired", shard)
 }
 
-// setRetired takes revision zero for a name that may be used again.
+// setRetired stores the revision of a name's retirement. Zero means that the name may be used again.
 func (t *Table) setRetired(name string, revision uint64) {
 	if revision == 0 {
 		delete(t.retired.at, name)
@@ -170,14 +170,15 @@ func (t *Table) dropClaims(id lease.ShardID) {
 	t.UnmarkLeft(id)
 }
 
-// dropKnownOfRetired takes a shard that was retired so long ago that even its name is being forgotten.
+// dropKnownOfRetired drops the known position of a shard that was retired so long ago that even its name is being forgotten.
 func (t *Table) dropKnownOfRetired(id lease.ShardID) {
 	if t.Shard(id).Lasting {
 		t.DropLasting(id)
 	}
 }
 
-// RefuseForget takes a node that is heard from for a mistake. It would register again, and without its drain.
+// RefuseForget gives the reasons for which a node cannot be forgotten. To forget a node that is being
+// heard from is a mistake: it would register again, and without its drain.
 func (t *Table) RefuseForget(r *pb.ForgetRequest) *pb.Refusal {
 	switch n := t.NodeNamed(r.Node); {
 	case n == nil:

@@ -27,7 +27,7 @@ type spelling struct {
 // fold goes through capitals so that letters with two small forms, such as the Greek sigma, come out alike.
 func fold(text string) string { return strings.ToLower(strings.ToUpper(text)) }
 
-// CountSpellings takes +1 for a node's name and zone when they come into use, and -1 when that ends.
+// CountSpellings is called with +1 when a node's name and zone come into use, and with -1 when that use ends.
 func (t *Table) CountSpellings(name, zone string, by int) { t.spelt.count(name, zone, by) }
 
 func (all spellings) count(name, zone string, by int) {

@@ -61,7 +61,7 @@ func (c *Chooser) hasOther(now mono.Instant, s *lease.Shard) bool {
 	return false
 }
 
-// forced successor returns the node for which an operator has accepted the loss, unless that cannot take the shard or has failed to.
+// forcedSuccessor returns the node for which an operator has accepted the loss, unless that node cannot take the shard or has failed to.
 // One that ignores its canvass may have the shard all the same, if the shard's replicas are not known to keep positions.
 func (c *Chooser) forcedSuccessor(now mono.Instant, v *vacancy, s *lease.Shard) lease.NodeID {
 	b := v.bid(s.ForcedSuccessor())

@@ -55,7 +55,7 @@ func (b *backlog) count(call *pb.Call, by int) {
 	}
 }
 
-// Backlog is what placement paces itself by.
+// Backlog returns how much is on its way through the log. Package placement paces itself by that.
 func (o *LeaderState) Backlog() Backlog {
 	return Backlog{o.backlog.weight + o.Expiring()/4, len(o.backlog.accepting)+len(o.backlog.acquiring) > 0, o.Sweeping()}
 }

@@ -74,7 +74,7 @@ func (t *Table) TakeChanges() Changes {
 	return c
 }
 
-// remove takes a shard that is absent.
+// remove drops an absent shard from the table.
 func (t *Table) remove(id lease.ShardID) {
 	s := t.Shard(id)
 	t.history.Departed(s.Name, s.Failover)

@@ -93,7 +93,7 @@ type evictions struct {
 	noNamesUntil, noStandsUntil mono.Instant
 }
 
-// MakeRoom takes a call and its refusal, and reports whether to try it again: it was refused for a limit of the table, and there is
+// MakeRoom is given a call and its refusal, and reports whether to try the call again: it was refused for a limit of the table, and there is
 // room by now, or there may be after an eviction that is ahead of it in the log.
 func (o *LeaderState) MakeRoom(now mono.Instant, c *pb.Call, refusal *pb.Refusal) bool {
 	if !candidacy.CrowdedOut(refusal) {

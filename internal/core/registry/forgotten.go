@@ -10,11 +10,11 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// forgotten is the little that is kept of nodes that have been, so that a late registration of theirs still acts no more.
+// forgotten is the little that is kept of nodes which have been forgotten, so that a late registration of theirs still has no effect.
 type forgotten struct {
-	// A dated one is known by its date, and the revision at which any of them last registered or was drained. So is a late drain.
+	// A dated registration or drain is late if it is older than this revision, at which any forgotten node last registered or was drained.
 	revision uint64
-	// Of the rest, twice as many are kept as the table may have names, as hashes of name and request id. That is about 8 MB.
+	// Undated registrations are kept as hashes of name and request id, up to twice as many as the table may have names. That is about 8 MB.
 	requests map[uint64]bool
 	records  []*wire.Forgotten // Oldest first.
 	count    int               // Of the hashes in those.
@@ -43,7 +43,7 @@ func (f *forgotten) note(n *lease.Node, record *wire.Forgotten) {
 	}
 }
 
-// keep takes a record, and returns those to store. An empty one is to be deleted.
+// keep adds a record, and returns the records to store. An empty one is to be deleted.
 func (f *forgotten) keep(record *wire.Forgotten, limit int) (changed []*wire.Forgotten) {
 	if len(record.Requests) == 0 {
 		return nil

@@ -343,7 +343,7 @@ func (o *LeaderState) chooseInFormat9(call *pb.Call, choices []*wire.Choice) {
 	o.learn(learned)
 }
 
-// Granted takes a shard that has just been granted. In format 9 a floor, or the holder's own doubt, outlasts a death in the promotion
+// Granted is called when a shard has just been granted. In format 9 a floor, or the holder's own doubt, outlasts a death in the promotion
 // only if the log is told of that.
 func (o *LeaderState) Granted(id lease.ShardID) {
 	if s, old := o.Shard(id), o.SuccessionOf(id); s.Format9 && (old.GetFloor() > 0 || old.GetSuspended() != nil) {

@@ -20,7 +20,7 @@ func (t *Table) refuseAcquire(n *lease.Node, s *lease.Shard, shard string, r lea
 		return refusal
 	case t.Embargoed():
 		return pb.Refuse(pb.Reason_RESERVED, "%s", t.WhyEmbargoed()).After(time.Second)
-	case n.Drained && !s.FallsBackOn(n.ID): // Whether it is the last resort, only the leader can tell.
+	case n.Drained && !s.FallsBackOn(n.ID): // Only the leader can tell whether a drained candidate is the last resort.
 		return refuseDrained(n)
 	}
 	return cmp.Or(t.RefuseRetired(s, shard), t.RefusePaused(n, s), t.RoomForLease(n, s))
@@ -30,8 +30,8 @@ func refuseDrained(n *lease.Node) *pb.Refusal {
 	return pb.Refuse(pb.Reason_RESERVED, "node %s is drained", n.Name)
 }
 
-// Unrecorded reports whether the acquire renews a lease under a request id that the log has not seen. It
-// must go through the log before it is answered, or a late copy could win the shard again after a release. One with another ttl renews nothing.
+// Unrecorded reports whether the acquire renews a lease under a request id that the log has not seen. Such an acquire must go through
+// the log before it is answered, or a late copy could win the shard again after a release. An acquire with another ttl renews nothing.
 func (t *Table) Unrecorded(r *pb.AcquireRequest) bool {
 	n, _ := t.Current(r.Node, r.Incarnation)
 	s := t.Shard(t.ShardNamed(r.Shard))
@@ -117,7 +117,7 @@ func (t observer) LeaseEnding(id lease.ShardID, n *lease.Node, how lease.Ending)
 	died := how == lease.Lost && !s.Revoked()
 	failed := how == lease.ReplicaDown || how == lease.NeverLed
 	if died || failed {
-		s.Successor = 0 // The holder has finished nothing for that node. Another may be further ahead.
+		s.Successor = 0 // The holder has handed nothing over to that node, so another replica may be further ahead.
 	}
 	t.noteVacancy(id, n, how)
 	t.RecordEnd(id, s.Ending)
@@ -151,7 +151,7 @@ func (t observer) LeaseRevoked(id lease.ShardID) {
 	s := t.Shard(id)
 	t.OutdateMoves(s)
 	if s.RevokedLate() {
-		s.Successor = 0 // As when the holder dies.
+		s.Successor = 0 // The move is dropped, as it is when the holder dies.
 	}
 }
 

@@ -24,7 +24,7 @@ type history struct {
 // History is for dating commands, and for the totals.
 func (t *Table) History() *failovers.History { return t.history.History }
 
-// noteEnd takes a lease of the node's that is about to be dropped.
+// noteEnd records in the history of failovers that a lease of the node is about to end.
 func (t *Table) noteEnd(n *lease.Node, s *lease.Shard, how lease.Ending) failovers.Ref {
 	cause := causes[how]
 	switch {
@@ -43,7 +43,7 @@ func (t *Table) noteEnd(n *lease.Node, s *lease.Shard, how lease.Ending) failove
 	return t.history.Ended(end)
 }
 
-// noteGrant takes a shard that has just been granted.
+// noteGrant records in the history of failovers that a shard has just been granted.
 func (t *Table) noteGrant(s *lease.Shard) {
 	t.history.Granted(s.Name, s.Failover, int32(s.Holder), uint64(s.Token))
 	s.Failover = 0
@@ -62,7 +62,7 @@ func (t *Table) Known(shard string) bool {
 	return t.ShardNamed(shard) != 0 || t.Retired(shard) || t.history.RefOf(shard) != 0
 }
 
-// Failovers answers with at most so many.
+// Failovers answers a request for past failovers, with at most the number given.
 func (t *Table) Failovers(r *pb.FailoversRequest, limit int) *pb.FailoversResponse {
 	response := &pb.FailoversResponse{Since: t.history.Since(), NextToken: t.Revision()}
 	switch {

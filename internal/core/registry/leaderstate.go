@@ -15,7 +15,7 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// A LeaderState is one leader's term of deciding. Its caller must keep the rules of a lease.LeaderState.
+// A LeaderState decides for one leader, in one term. Its caller must keep the rules of a lease.LeaderState.
 type LeaderState struct {
 	*Table
 	*lease.LeaderState
@@ -33,7 +33,7 @@ type LeaderState struct {
 	endingOverdue int // ...and how many of its proposals are not yet applied.
 }
 
-// TakeOffice costs a step for each node, and none for a shard.
+// TakeOffice begins the LeaderState of a new term. That costs a step for each node, and none for a shard.
 func (t *Table) TakeOffice(now mono.Instant) *LeaderState {
 	o := &LeaderState{Table: t, reporting: map[lease.Token]int{}, backlog: newBacklog()}
 	o.Failsafe = t.NewLeaderState()

@@ -14,13 +14,13 @@ import (
 const (
 	// A copy of one of a node's last so many registrations is told what the first copy was.
 	rememberedRegistrations = 16
-	// An older one is refused. If it is dated, that takes no memory. Of the rest, this many ids are kept, which is 8 KiB.
+	// A copy of an older registration is refused. A dated one is known by its date. Of the undated ones, this many ids are kept, which is 8 KiB.
 	retiredRegistrations = 1024
 )
 
-// RefuseRegister is the rule that a registration which comes late supersedes nobody. Its sender may have given up or died, and
-// been followed by the process that is live. A sender that still lives is told so, and can ask again.
-// One with no date may be of any age, so it can only create a name.
+// RefuseRegister is the rule that a registration which comes late supersedes nobody. Its sender may have given up or
+// died, and been followed by the process that is live now. A sender that still lives is refused, and can ask again.
+// A registration with no date may be of any age, so it can only create a name.
 func (t *Table) RefuseRegister(r *pb.RegisterRequest) *pb.Refusal {
 	refusal := t.refuseLate(r)
 	if refusal != nil {
@@ -67,7 +67,7 @@ func remembering(n *lease.Node, r *pb.RegisterRequest, incarnation uint64, dated
 	return recent[1:], retired[max(0, len(retired)-retiredRegistrations):]
 }
 
-// register begins an incarnation. The leases of the one before run out.
+// register begins an incarnation. The leases of the node's previous incarnation are left to run out.
 func (t *Table) register(now mono.Instant, r *pb.RegisterRequest, within pb.Prefixes) *pb.RegisterResponse {
 	n := t.NodeNamed(r.Node)
 	if n == nil {
@@ -114,7 +114,8 @@ func (t *Table) renewRecord(now mono.Instant, n *lease.Node, r *pb.RegisterReque
 	return &pb.RegisterResponse{Incarnation: n.Incarnation, Kept: uint32(kept)}
 }
 
-// dateOfNewcomer is that of a new node's drain. One of the same name may have been forgotten, and a drain that was meant for that is not for this.
+// dateOfNewcomer returns the date that a new node's drain begins with. A node of the same name may
+// have been forgotten, and a late drain that was meant for that node must not reach this one.
 func (t *Table) dateOfNewcomer() uint64 {
 	if t.forgotten.revision == 0 {
 		return t.forgotten.revision

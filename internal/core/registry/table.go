@@ -34,10 +34,10 @@ type Table struct {
 	local
 }
 
-// local differs between servers.
+// local is the part of a Table that is not replicated, and differs between servers.
 type local struct {
 	history      history
-	changes      Changes             // Those that no part keeps.
+	changes      Changes             // The changes that no lower part keeps for itself.
 	shardRecords []lease.ShardRecord // The rest of a block.
 	scratch      wire.Shard          // Spares each record an allocation.
 }
@@ -52,7 +52,7 @@ func NewTable(head *wire.Head) *Table {
 	return t
 }
 
-// enlist takes a shard that is about to have a holder or a candidate, and has had neither.
+// enlist prepares a shard that is about to have a holder or a candidate, and has had neither.
 func (t *Table) enlist(s *lease.Shard) {
 	s.Retired = t.Retired(s.Name)
 	if s.Failover == 0 {

@@ -289,7 +289,7 @@ func TestAMajorityServesThoughItsProcessesRestartInACensus(t *testing.T) {
 	}
 }
 
-// Gossip from before s2's reboot reaches s1 just when s3 needs a seat. If s1 asked that run, its forced successor would take s2 for an original
+// Gossip from before s2's reboot reaches s1 just when s3 needs a seat. If s1 asked that run, s1's continued run would take s2 for an original
 // whose copy may have been counted.
 func TestACensusAsksNoRunThatWasHeardOnlyInOldGossip(t *testing.T) {
 	s := played(t, "run 1s", "hold from=s2 to=s1 kind=gossip for=60ms", "run 100ms", "off s2", "start s2", "run 2s",

@@ -16,7 +16,7 @@ type directory struct {
 	ids     map[berth]sponsorID
 	entries []listing
 	free    []sponsorID
-	seats   []seat // By NodeID, as far as any has had a berth.
+	seats   []seat // Indexed by NodeID, up to the last node that has had a berth.
 }
 
 type berth struct {
@@ -28,10 +28,11 @@ type berth struct {
 type sponsorID int32
 
 type listing struct {
-	// Neither is ever changed. The second has the address too, if a process is on the berth.
+	// These are the sponsor as it is stored, and as holders are told of it, which includes the address of
+	// a process on the berth. Neither is changed in place.
 	stored, told *pb.Sponsor
-	uses         int32        // By so many holders, and by that process.
-	node         lease.NodeID // That process's, or zero.
+	uses         int32        // How many holders list the sponsor, plus one if a process is on the berth.
+	node         lease.NodeID // The node of the process that is on the berth, or zero.
 }
 
 // A seat is a node's present process.
@@ -85,7 +86,7 @@ func (d *directory) use(by int32, ids ...sponsorID) {
 	}
 }
 
-// NoteSeat takes a node that has been loaded, changed or forgotten.
+// NoteSeat updates the directory for a node that has been loaded, changed or forgotten.
 func (t *Table) NoteSeat(n *lease.Node) {
 	d := &t.directory
 	old := d.seatOf(n.ID)

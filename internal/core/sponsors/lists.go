@@ -7,12 +7,12 @@ import (
 	"tenure/internal/core/lease"
 )
 
-// lists are those of one holder's leases, in about 32 bytes each and no pointer. They are never changed in place, and may be nil.
+// lists has the sponsors of each of one holder's leases, in about 32 bytes a lease and with no pointer. It is never changed in place, and may be nil.
 type lists struct {
-	sponsors         []sponsorID // Each once.
+	sponsors         []sponsorID // Every sponsor that any of the leases has, each once.
 	tokens, listedAt []uint64    // In order of token.
 	ends             []uint32    // Where each lease's part of places ends.
-	places           []uint32    // In sponsors.
+	places           []uint32    // Indexes into sponsors.
 }
 
 // An entry is one lease's list. A lease that has had none has the revision zero.
@@ -78,7 +78,7 @@ func (l *lists) encode(describe func(sponsorID) *pb.Sponsor) *pb.SponsorLists {
 // A builder makes lists of entries, in the order given. It keeps its memory for the next.
 type builder struct {
 	lists
-	placeOf []uint32 // By sponsorID, from one.
+	placeOf []uint32 // The place of each sponsorID in sponsors, counted from one.
 }
 
 func (b *builder) add(e entry) {

@@ -26,14 +26,14 @@ type asking struct {
 	fresh, open []*round
 
 	asked  []asked        // By NodeID.
-	unsent []lease.NodeID // Those that have a roster.
+	unsent []lease.NodeID // The nodes for which a roster is waiting to be sent.
 	sendAt mono.Instant
 }
 
 // asked is what one process has yet to answer.
 type asked struct {
 	incarnation uint64
-	interval    time.Duration // It may keep its answer for so long.
+	interval    time.Duration // The process may hold its answer back for this long.
 	questions   []question
 	roster      *pb.Rounds // Of those that have yet to be sent.
 }
@@ -55,7 +55,7 @@ func (a *asked) dropStale(now mono.Instant) {
 	}
 }
 
-// lookAtRounds takes those that are due, or as many as a sweep would.
+// lookAtRounds looks at the rounds that are due, up to as many leases as a sweep would look at.
 func (o *LeaderState) lookAtRounds(now mono.Instant) {
 	for looked := 0; looked < lease.MaxSwept; looked++ {
 		var r *round

@@ -10,7 +10,7 @@ import (
 	"tenure/internal/core/mono"
 )
 
-// A LeaderState is the leader's part, for one term.
+// A LeaderState has sponsors retract their promises, for one leader in one term.
 type LeaderState struct {
 	table  *Table
 	leases *lease.LeaderState
@@ -27,24 +27,24 @@ type Post interface {
 	Notify(lease.NodeID, *pb.Notice)
 }
 
-// A round has the retractions for a node's unrenewable leases (lines 7 and 9). A lease that is cleared and then made unrenewable again
-// has been renewed at a later revision than the old round's, which is why every lease that becomes unrenewable begins a new one.
+// A round collects the retractions for a node's unrenewable leases (lines 7 and 9). A new round begins whenever one of the node's leases becomes
+// unrenewable. The old round's retractions will not do: the lease may have been cleared and renewed since, and sponsors may have promised again.
 type round struct {
 	node     *lease.Node
 	revision uint64
-	lists    *lists // The node's, when the round began.
+	lists    *lists // The node's lists, as they were when the round began.
 	holders  []roundOf
-	runOutBy mono.Instant // Never, until each of those leases has a retraction.
+	runOutBy mono.Instant // When the last promise runs out. It is Never until each of the leases has a retraction.
 
 	lookAt, answeredBy mono.Instant
-	awaited            bool // The sweep has found one of those leases past its deadline.
+	awaited            bool // The sweep has found one of the leases past its deadline.
 }
 
 // A roundOf is a round's part for one incarnation. Its slices go by the places in the round's lists.
 type roundOf struct {
 	incarnation uint64
-	promisedAt  []mono.Instant // The sponsor has promised nothing since that counts. Never, until it has retracted.
-	askAt       []mono.Instant // When it may be sent the roster again.
+	promisedAt  []mono.Instant // No promise that the sponsor made after this instant counts. It is Never until the sponsor has retracted.
+	askAt       []mono.Instant // When the sponsor may be sent the roster again.
 }
 
 // NewLeaderState returns what a lease.LeaderState needs in order to begin. Call Begin with that.
@@ -52,7 +52,8 @@ func (t *Table) NewLeaderState() *LeaderState {
 	return &LeaderState{table: t, rounds: map[lease.NodeID]*round{}}
 }
 
-// Begin asks again for whatever earlier leaders may have been told.
+// Begin starts a round for each node that has unrenewable leases. Retractions are not logged, so those
+// that earlier leaders got must be asked for again.
 func (o *LeaderState) Begin(leases *lease.LeaderState) {
 	o.leases = leases
 	for id, l := range o.table.lists {
@@ -76,10 +77,11 @@ func (o *LeaderState) Unrenewable(n *lease.Node) {
 	o.fresh = append(o.fresh, o.rounds[n.ID])
 }
 
-// Sponsored is as in lease.Promises, like the next two.
+// Sponsored reports whether a lease has sponsors. It and the next two methods implement lease.Promises.
 func (o *LeaderState) Sponsored(n *lease.Node, s *lease.Shard) bool { return o.table.sponsored(n, s) }
 
-// RunOutAt is line 10. It goes by the round's lists: only an operator's word changes that of an unrenewable lease, and leaves it none.
+// RunOutAt is when the promises of one sponsor of an unrenewable lease have run out (line 10). It goes by the round's copy of the lists.
+// That is safe, because only an operator's word changes the list of an unrenewable lease, and that leaves the lease with no sponsors.
 func (o *LeaderState) RunOutAt(n *lease.Node, s *lease.Shard) mono.Instant {
 	if r := o.rounds[n.ID]; r != nil {
 		r.awaited = true
@@ -123,12 +125,12 @@ func (r *round) of(incarnation uint64) *roundOf {
 // A question is a line of a roster, which one process has been sent as a sponsor of one holder.
 type question struct {
 	holder, revision uint64
-	promisedAt       *mono.Instant // In the round. It does no harm to answer for one that has ended.
+	promisedAt       *mono.Instant // It points into the round. An answer for a round that has ended does no harm.
 	round            *round
 	staleAt          mono.Instant
 }
 
-// Retract answers the call, which is line 9. A retraction counts only if it answers a question that was put to that very process.
+// Retract applies a sponsor's retractions (line 9). Each counts only if it answers a question that was put to that very process.
 func (o *LeaderState) Retract(now mono.Instant, m *pb.RetractRequest) *pb.Answer {
 	n, refusal := o.table.Current(m.Node, m.Incarnation)
 	if refusal != nil {
@@ -157,7 +159,7 @@ func (o *LeaderState) Tick(now mono.Instant, busy bool, post Post) {
 	if !o.table.HadSponsors() {
 		return
 	}
-	if o.table.Returning(now) { // A sponsor that is back before its holder would stop it.
+	if o.table.Returning(now) { // A sponsor that came back before its holder would retract, and so stop a holder that is still leading.
 		return
 	}
 	o.post = post

@@ -24,7 +24,7 @@ const (
 )
 
 type survey struct {
-	next          int // Among the nodes.
+	next          int // The place among the nodes at which the survey goes on.
 	restUntil     mono.Instant
 	counted, last *pb.Failsafe
 }
@@ -171,7 +171,7 @@ func (o *LeaderState) WhyStuck(now mono.Instant, id lease.ShardID) string {
 	return ""
 }
 
-// Status is nil in a cluster that has had no berth.
+// Status sums up the failsafe for an operator. It is nil in a cluster that has had no berth.
 func (o *LeaderState) Status() *pb.Failsafe {
 	if !o.table.HadSponsors() {
 		return nil
@@ -215,7 +215,8 @@ func (o *LeaderState) retracted(holder *lease.Node, s *lease.Shard, id sponsorID
 	return place >= 0 && r.runOutAt(s, []uint32{uint32(place)}) != mono.Never
 }
 
-// RefuseWord guards an operator's word that a holder is stopped. It is plainly false or needless while a sponsor is heard, the holder being one.
+// RefuseWord refuses an operator's word that a holder is stopped, while the leader still hears any of the lease's
+// sponsors. The holder is one of those. If it is heard the word is false, and if another is heard the word is needless.
 func (o *LeaderState) RefuseWord(now mono.Instant, r *pb.RevokeRequest) *pb.Refusal {
 	s := o.table.ShardOf(lease.Token(r.Token))
 	if !r.HolderStopped || s.Token == 0 || s.Name != r.Shard {

@@ -22,17 +22,17 @@ import (
 // A Table adds the sponsors to the parts below it.
 type Table struct {
 	orders.Table
-	lists     []*lists // By the holder's NodeID, as far as any has some.
+	lists     []*lists // Indexed by the holder's NodeID, up to the last holder that has had any.
 	directory directory
 
 	builder builder
 	toStore []*wire.Sponsored
 }
 
-// New has no sponsors.
+// New returns a Table in which no lease has sponsors.
 func New(below orders.Table) Table { return Table{Table: below} }
 
-// listsOf may return nil.
+// listsOf returns the sponsors of a node's leases, or nil if it has none.
 func (t *Table) listsOf(n *lease.Node) *lists {
 	if int(n.ID) >= len(t.lists) {
 		return nil
@@ -40,7 +40,7 @@ func (t *Table) listsOf(n *lease.Node) *lists {
 	return t.lists[n.ID]
 }
 
-// setLists takes nil for none.
+// setLists replaces the sponsors of all of a node's leases. next is nil if there are to be none.
 func (t *Table) setLists(n *lease.Node, next *lists) {
 	for len(t.lists) <= int(n.ID) {
 		t.lists = append(t.lists, nil)
@@ -98,7 +98,7 @@ func (t *Table) replace(n *lease.Node, entries []entry) {
 	t.toStore = append(t.toStore, &wire.Sponsored{Node: n.Name, Lists: next.encode(t.directory.stored)})
 }
 
-// SweepOut takes a node that has lost a lease. Its record goes with its last, so a node that can be forgotten has none.
+// SweepOut is called when a node has lost a lease. The node's lists are deleted with its last lease, so a node that can be forgotten has none.
 func (t *Table) SweepOut(n *lease.Node) {
 	if len(n.Held) == 0 && t.listsOf(n) != nil {
 		t.setLists(n, nil)
@@ -106,7 +106,7 @@ func (t *Table) SweepOut(n *lease.Node) {
 	}
 }
 
-// Sponsor applies the call, which is line 3.
+// Sponsor applies a holder's call for new lists of sponsors (line 3). A list is replaced only if the holder names the revision of the present one.
 func (t *Table) Sponsor(r *pb.SponsorRequest) *pb.Answer {
 	n, refusal := t.Current(r.Node, r.Incarnation)
 	if refusal != nil {
@@ -157,7 +157,8 @@ func (t *Table) choose(holder *lease.Node, s *lease.Shard) []sponsorID {
 	return list
 }
 
-// HolderStopped is line 12, for leases that the command has just revoked.
+// HolderStopped applies an operator's word that the holder of some revoked leases is stopped (line
+// 12). They lose their sponsors, and wait one more ttl.
 func (t *Table) HolderStopped(now mono.Instant, m *wire.Revoke) {
 	for _, token := range m.Tokens {
 		s := t.ShardOf(lease.Token(token))

@@ -13,8 +13,8 @@ type Choice struct {
 	MaxLag *uint64
 }
 
-// ChoiceOf returns the Choice of a winner or a forced successor, and whether the log needs it. first is the Choice's First, and allPaired
-// says that every replica of the shard, live or not, is known to give epochs.
+// ChoiceOf returns the Choice to log for the offer that has won, or that an operator has forced, and whether the log needs it.
+// first becomes the Choice's First. allPaired says that every replica of the shard, live or not, is known to give epochs.
 func (v *Vacancy) ChoiceOf(o *Offer, forcedSuccessor, first, allPaired bool) (c Choice, needed bool) {
 	c = Choice{Reading: Reading{o.Position, v.kindAfter(o, forcedSuccessor, first || allPaired)}, Parted: v.Sure(o).Offset, First: first}
 	if o.Epoch > v.Ceiling {
@@ -76,14 +76,14 @@ func (r *Record) Settled() bool {
 	return !r.Final && !r.Restored && r.Unmeasured == "" && r.Kind != Bare && len(r.Marks) == 0
 }
 
-// Granted is line 8, and the switch to epochs.
+// Granted updates the record for a grant. It applies an accepted loss (line 8), and switches the shard to epochs if the choice says so.
 func (r *Record) Granted(g Grant) {
 	kind := r.Kind
 	if g.Chosen {
 		kind = g.Kind
 	}
 	if kind == Paired && r.Kind != Paired && (r.Marked() || r.Known.Epoch == 0 && r.Known.Offset > 0) {
-		r.Known.Epoch = g.Epoch // The marks end here, so this must keep out the forks that they stood for.
+		r.Known.Epoch = g.Epoch // The marks end here, so the known position must from now on keep out the forks that they stood for.
 	}
 	if kind == Bare {
 		r.mark(g)
@@ -95,7 +95,7 @@ func (r *Record) Granted(g Grant) {
 		r.Bounded, r.MaxLag = true, *g.MaxLag
 		r.raise(g.sure())
 	}
-	if r.Unmeasured != "" && !r.Quorum.Set() { // The winner has all that that holder has, and may yet fail its promotion.
+	if r.Unmeasured != "" && !r.Quorum.Set() { // The winner has all that the unmeasured holder has, and may yet fail its promotion.
 		r.raise(g.sure())
 	}
 	r.Final, r.Restored, r.Unmeasured = false, false, ""
@@ -111,7 +111,7 @@ func (g Grant) sure() Position {
 	return g.Position
 }
 
-// accept makes the forced successor's history the shard's. Nobody behind the forced successor can win if it fails, and anybody ahead of it may.
+// accept makes the history of a forced successor the shard's. If that node then fails, no replica behind it can win, and any replica ahead of it may.
 func (r *Record) accept(g Grant) {
 	r.Prove(g.Winner, g.Token)
 	r.Known = g.Position

@@ -16,10 +16,12 @@ type Mark struct {
 	ProvenTo uint64
 }
 
-// Whole is the ProvenTo of a replica that is only remembered. The next grant can then mark it, though its node has been forgotten.
+// Whole is the ProvenTo of a replica that is not in doubt. The record still names it, so that the next
+// grant can mark it even if its node has been forgotten.
 const Whole = math.MaxUint64
 
-// maxNames bounds the marks of a record, and its restarts. It is twice as many as may stand for a shard, so the rest are long gone.
+// maxNames bounds the marks of a record, and its restarts. It is twice as many as may stand for a
+// shard, so any further names are of nodes that are long gone.
 const maxNames = 128
 
 func (r *Record) findMark(node string) (int, bool) {
@@ -37,12 +39,12 @@ func (r *Record) ProvenTo(node string) uint64 {
 // HasMark reports whether a replica is marked.
 func (r *Record) HasMark(node string) bool { return r.ProvenTo(node) != Whole }
 
-// Marked reports whether any replica is.
+// Marked reports whether any replica has a mark.
 func (r *Record) Marked() bool {
 	return slices.ContainsFunc(r.Marks, func(m Mark) bool { return m.ProvenTo != Whole })
 }
 
-// Proven is line 10. It returns how much of a replica's offset is known to be of the shard's history.
+// Proven returns how much of a replica's offset is known to be of the shard's history (line 10).
 func (r *Record) Proven(node string, reading Reading) uint64 {
 	if r.Disproves(reading) {
 		return reading.Offset
@@ -50,12 +52,13 @@ func (r *Record) Proven(node string, reading Reading) uint64 {
 	return min(reading.Offset, r.ProvenTo(node))
 }
 
-// Disproves reports whether a reading is itself the word that ends its replica's mark.
+// Disproves reports whether a reading shows by itself that its replica is on no fork, so that the replica's mark does not apply to it.
 func (r *Record) Disproves(reading Reading) bool {
 	return reading.Kind == Ordered || reading.Kind == Paired && reading.Epoch >= r.MarkedAt
 }
 
-// Prove takes the word that a replica follows the holder of a token or a later one, and reports whether that has ended a mark.
+// Prove is told that a replica follows the holder of a token or a later one. It ends the replica's
+// mark if that token is recent enough, and reports whether it did.
 func (r *Record) Prove(node string, token uint64) bool {
 	if token < r.MarkedAt || !r.HasMark(node) {
 		return false
@@ -64,7 +67,7 @@ func (r *Record) Prove(node string, token uint64) bool {
 	return true
 }
 
-// Remember takes a replica that the table is about to lose sight of. It may come back with writes that a later winner lacks.
+// Remember keeps the name of a replica that the table is about to lose sight of. The replica may come back with writes that a later winner lacks.
 func (r *Record) Remember(node string) {
 	if _, found := r.findMark(node); !found && len(r.Marks) < maxNames {
 		r.setMark(node, Whole)
@@ -80,7 +83,7 @@ func (r *Record) setMark(node string, provenTo uint64) {
 	}
 }
 
-// mark takes a grant that bare numbers have decided.
+// mark is called for a grant that bare numbers have decided. It marks each replica that may have writes which the winner lacks.
 func (r *Record) mark(g Grant) {
 	for _, node := range g.Replicas {
 		if _, found := r.findMark(node); !found {

@@ -9,7 +9,7 @@ type Record struct {
 	// Known is the position that the next holder must reach. It is Final if the last holder stopped there, until the next grant.
 	Known Position
 	Final bool
-	// Leaving is the holder's last word while it was being asked to give the shard up. It becomes known if the holder does so by plan.
+	// Leaving is the last position that the holder gave while it was asked to give the shard up. It becomes known if the holder then leaves by plan.
 	Leaving Position
 	// Unmeasured names a holder that has stopped giving positions, and may have got anywhere.
 	Unmeasured string
@@ -44,7 +44,7 @@ func (q Quorum) Set() bool { return q.Copies > 0 }
 // Has reports whether a node is a member.
 func (q Quorum) Has(node string) bool { return slices.Contains(q.Members, node) }
 
-// Needs is how many members are sure to have a copy of each confirmed write among them.
+// Needs is how many members must answer, for every confirmed write to be on at least one of them.
 func (q Quorum) Needs() int { return len(q.Members) - q.Copies + 1 }
 
 // Equal reports whether two quorums say the same.
@@ -58,10 +58,10 @@ type Restart struct {
 	Revision uint64
 }
 
-// Lasting reports whether the record must outlast all of the shard's nodes. Otherwise a start of the replica that lags would get round it.
+// Lasting reports whether the record must outlast all of the shard's nodes. If it went with them, a replica that lags could start alone and win.
 func (r *Record) Lasting() bool { return r.Bounded || r.Quorum.Set() || r.Restored }
 
-// Demands reports whether only an offer can show that a node may have the shard.
+// Demands reports whether a node must offer its position before it may have the shard.
 func (r *Record) Demands() bool {
 	return r.Quorum.Set() || r.Unmeasured != "" || r.Bounded && !r.Known.IsZero()
 }
@@ -75,7 +75,7 @@ func (r *Record) Own(reading Reading, token uint64) (_ Position, ok bool) {
 	return reading.bare(), reading.Kind != None && r.Kind != Paired && (reading.Kind == Ordered || !r.Quorum.Set())
 }
 
-// Led takes the word that the holder leads, which makes its history the shard's.
+// Led is told that the holder has begun to lead, which makes the holder's history the shard's.
 func (r *Record) Led(holder string) {
 	r.Prove(holder, r.MarkedAt)
 	if r.lapses() && !r.Final {
@@ -102,7 +102,7 @@ type Measurement struct {
 	IfNoneSince uint64
 }
 
-// Measured is lines 3 and 5, at a revision.
+// Measured applies a holder's measurement at a revision. It may raise the known position (line 3), and set the quorum (line 5).
 func (r *Record) Measured(holder string, token uint64, m Measurement, revision uint64) {
 	p, ok := r.Own(m.Reading, token)
 	vouches := ok && r.Intact(holder, token) && CanVouch(m.Reading, token)
@@ -121,7 +121,7 @@ func (r *Record) Measured(holder string, token uint64, m Measurement, revision u
 	switch {
 	case m.MaxLag != nil || r.Quorum.Set():
 		r.raise(p)
-	case r.Bounded && !r.Final: // The bound has been taken away, and what it measured must not bind more than it did.
+	case r.Bounded && !r.Final: // The max_lag has been taken away. Without one, the position that was measured for it would have to be reached exactly.
 		r.Known = Position{}
 	}
 	r.Bounded, r.MaxLag = m.MaxLag != nil, 0
@@ -147,7 +147,7 @@ func CanVouch(reading Reading, token uint64) bool {
 	return reading.Kind == Ordered || reading.Kind == Paired && reading.Epoch == token
 }
 
-// Leaves takes a reading from a holder that may be about to give the shard up, or with late, one that has done so by plan.
+// Leaves records a reading from a holder that may be about to give the shard up. If late is set, the holder has already done so by plan.
 func (r *Record) Leaves(token uint64, reading Reading, late bool) {
 	switch p, ok := r.Own(reading, token); {
 	case !ok:
@@ -159,7 +159,7 @@ func (r *Record) Leaves(token uint64, reading Reading, late bool) {
 	}
 }
 
-// Stopped takes the position at which a holder took its last write. It is late if the lease has ended meanwhile.
+// Stopped records the position at which a holder took its last write. late says that the lease has ended meanwhile.
 func (r *Record) Stopped(holder string, token uint64, reading Reading, late bool) {
 	p, ok := r.Own(reading, token)
 	if !ok {
@@ -176,14 +176,14 @@ func (r *Record) Stopped(holder string, token uint64, reading Reading, late bool
 	r.Unmeasured = ""
 }
 
-// Unmeasurable takes a holder that may be writing, and gives no position.
+// Unmeasurable records that a holder may be writing, and gives no position.
 func (r *Record) Unmeasurable(holder string) {
 	if !r.Final {
 		r.Unmeasured = holder
 	}
 }
 
-// Ended takes the end of a lease. What a failure may lose is for a max_lag or a quorum to bound.
+// Ended is called when a lease ends. Only a planned end raises the known position. What a failure may lose is bounded by a max_lag or a quorum.
 func (r *Record) Ended(planned bool) {
 	if planned && !r.Leaving.IsZero() {
 		if r.lapses() && !r.Final {
@@ -194,7 +194,7 @@ func (r *Record) Ended(planned bool) {
 	r.Leaving = Position{}
 }
 
-// adopt gives its kind to a record that has had no position.
+// adopt sets the kind of a record that has had no position yet.
 func (r *Record) adopt(kind Kind, p Position) {
 	if r.Kind == None && (kind != Paired || p.Epoch > 0) {
 		r.Kind = kind
@@ -209,7 +209,7 @@ func (r *Record) raise(p Position) {
 	}
 }
 
-// Restarted takes a replica that may have lost data, at a revision.
+// Restarted records that a replica restarted at a revision, and so may have lost data.
 func (r *Record) Restarted(node string, revision uint64) {
 	others := slices.DeleteFunc(slices.Clone(r.Restarts), func(e Restart) bool { return e.Node == node })
 	r.Restarts = append(others[max(0, len(others)+1-maxNames):], Restart{node, revision})

@@ -25,9 +25,9 @@ type Role uint8
 
 const (
 	Willing  Role = iota
-	Spent         // It has had its tries. It may have another, if no other replica can have the shard.
-	Excluded      // A pause or a policy keeps the shard for another.
-	Unfit         // It only answers for the quorum.
+	Spent         // The replica has been tried as often as it may be. It gets another try only if no other replica can have the shard.
+	Excluded      // A pause or a policy keeps the shard for another node.
+	Unfit         // The replica cannot lead, but its answer counts towards the quorum.
 )
 
 // A Vacancy is all that the rule sees.
@@ -51,11 +51,11 @@ const (
 	NoOffers
 	Misfits        // Too many offers cannot be compared. See Record.Fits.
 	Unmeasured     // The last holder may have got anywhere, and has yet to answer.
-	Unproven       // The furthest is beyond its mark.
+	Unproven       // The furthest offer is beyond its replica's mark.
 	Outrun         // A replica that cannot have the shard is further.
-	Short          // It has not reached the known position.
+	Short          // The offer has not reached the known position.
 	NoQuorum       // Too few members have answered.
-	NoSecondAnswer // It may have lost writes, and no other replica has answered.
+	NoSecondAnswer // The replica may have lost writes, and no other replica has answered.
 	notFurthest    // Another offer can say why the shard waits.
 )
 
@@ -69,7 +69,7 @@ type Verdict struct {
 // Wins reports whether the offer at that index may be granted the shard.
 func (v Verdict) Wins(i int) bool { return v.Winners&(1<<i) != 0 }
 
-// Choose is the rule.
+// Choose returns the offers that may be granted the shard, or else the reason why the shard must wait.
 func (v *Vacancy) Choose() Verdict {
 	if misfit := v.outnumberedBy(); misfit != nil {
 		return Verdict{Why: Misfits, Node: misfit.Node}
@@ -115,7 +115,7 @@ func (v *Vacancy) obstacleTo(o *Offer) (Obstacle, string) {
 	return NoObstacle, ""
 }
 
-// rivalAhead is line 2. It returns an offer that may have writes which this one lacks, or nil.
+// rivalAhead returns an offer that may have writes which this one lacks, or nil (line 2).
 func (v *Vacancy) rivalAhead(o *Offer) *Offer {
 	sure, whole := v.Sure(o), v.Final && v.Reaches(o)
 	for i := range v.Offers {
@@ -129,7 +129,7 @@ func (v *Vacancy) rivalAhead(o *Offer) *Offer {
 			claim = v.claim(*rival.Had)
 		case rival.Role == Spent && rival.Had != nil: // It may have taken writes before it failed, so its offset counts, and only its tokens do not.
 			claim = v.claim(Position{rival.Had.Epoch, rival.Offset})
-		case whole && v.Sure(rival).Offset < v.Known.Offset: // The last holder wrote beyond its mark, so what it has beyond that holder was given up.
+		case whole && v.Sure(rival).Offset < v.Known.Offset: // The last holder wrote past the rival's mark, so whatever the rival has past that mark is of a history that was given up.
 			claim = v.Sure(rival)
 		}
 		bounded := whole || v.Quorum.Set() || v.Lag != nil && sure.Within(*v.Lag, claim)
@@ -143,7 +143,7 @@ func (v *Vacancy) rivalAhead(o *Offer) *Offer {
 // Reaches reports whether an offer is sure to have all that the known position covers.
 func (v *Vacancy) Reaches(o *Offer) bool { return v.within(0, o) }
 
-// nearEnough is line 4.
+// nearEnough reports whether an offer reaches the known position, or is within the max_lag of it where that is enough (line 4).
 func (v *Vacancy) nearEnough(o *Offer) bool {
 	if v.Lag == nil || v.Quorum.Set() {
 		return v.Reaches(o)
@@ -151,7 +151,7 @@ func (v *Vacancy) nearEnough(o *Offer) bool {
 	return v.within(*v.Lag, o)
 }
 
-// within goes by offsets unless the known position has an epoch that the offer's can be held against.
+// within reports whether an offer is at most lag behind the known position. It compares offsets alone, unless both have an epoch.
 func (v *Vacancy) within(lag uint64, o *Offer) bool {
 	if o.Kind == Paired && (v.Kind == Paired || v.Known.Epoch > 0) {
 		return Position{o.Epoch, v.Sure(o).Offset}.Within(lag, v.Known)
@@ -159,7 +159,7 @@ func (v *Vacancy) within(lag uint64, o *Offer) bool {
 	return v.Sure(o).bare().Within(lag, v.Known.bare())
 }
 
-// elects is lines 6 and 7.
+// elects reports whether enough members of the quorum have answered that they have no more than this offer (lines 6 and 7).
 func (v *Vacancy) elects(o *Offer) bool {
 	votes, unrestarted := 0, 0
 	for i := range v.Offers {
@@ -199,7 +199,7 @@ func (v *Vacancy) Sure(o *Offer) Position {
 	return Position{Offset: v.Proven(o.Node, o.Reading)}
 }
 
-// claim returns a position in those terms.
+// claim returns a position in the terms in which this vacancy compares offers.
 func (v *Vacancy) claim(p Position) Position {
 	if v.byEpochs() {
 		return p
@@ -207,8 +207,9 @@ func (v *Vacancy) claim(p Position) Position {
 	return p.bare()
 }
 
-// byEpochs reports whether epochs decide. Until they have taken over for good, that takes offers which all have one, and a willing replica
-// that has the token of the last grant which left marks. That holder may have stored no token, and then epochs would not show the fork.
+// byEpochs reports whether offers are compared by epoch. They always are once the record is Paired. Before that, every offer
+// must have an epoch. If the record has marks, a willing replica must also have the token of the last grant that left any. The
+// holder of that grant may have stored no token, and epochs would then not show the fork that the marks stand for.
 func (v *Vacancy) byEpochs() bool {
 	if v.Kind == Paired {
 		return true
@@ -235,8 +236,9 @@ func (r *Record) Fits(reading Reading, ceiling uint64) bool {
 
 func (v *Vacancy) fits(o *Offer) bool { return v.Fits(o.Reading, v.Ceiling) }
 
-// outnumberedBy returns an offer that does not fit, unless all such can be taken for declines. If they are the most, or the shard has
-// had no lease here, it is more likely the cluster that lacks their history, and the offers that do fit are the stale or empty ones.
+// outnumberedBy returns an offer that does not fit, if the shard must wait because of such offers. Usually
+// they count as declines. But if they are the majority, or the shard has had no lease here, it is more
+// likely that the cluster lacks their history. The offers that do fit are then the stale or empty ones.
 func (v *Vacancy) outnumberedBy() (misfit *Offer) {
 	count := 0
 	for i := range v.Offers {
@@ -261,7 +263,7 @@ func (v *Vacancy) ForcedSuccessor() (best *Offer) {
 	for i := range v.Offers {
 		o := &v.Offers[i]
 		if o.Role == Excluded {
-			return nil // To end the pause may lose nothing.
+			return nil // The operator should end the pause first, which may lose nothing.
 		}
 		if o.Role > Spent || !trustMisfits && !v.fits(o) {
 			continue

@@ -15,7 +15,7 @@ const (
 	Released        // A release is about to be sent.
 	Lost            // The cluster says that the token is dead.
 	Dropped         // The node has ended.
-	Kept            // The deadline of every Shared lease has moved on. The event names none.
+	Kept            // The deadline of every Shared lease has moved on. The event names no lease.
 )
 
 func (c Change) String() string {

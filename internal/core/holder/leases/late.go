@@ -17,7 +17,7 @@ const lateFor = time.Second
 type lateness struct {
 	lapsesAt  mono.Instant
 	askedAt   mono.Instant // When the last heartbeat was made.
-	awaiting  bool         // It has not been answered.
+	awaiting  bool         // The last heartbeat has not been answered.
 	lateUntil mono.Instant
 }
 

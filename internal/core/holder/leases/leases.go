@@ -32,14 +32,14 @@ import (
 	"tenure/internal/core/mono"
 )
 
-// deadline is when a holder must have stopped, given when the call that won or renewed its lease is
-// counted from. The leader counts a longer time from a later moment.
+// deadline is when a holder must have stopped, given when it sent the call that won or renewed its
+// lease. The leader counts a longer time from a later moment.
 func deadline(from mono.Instant, ttl time.Duration) mono.Instant {
 	return from.Add(mono.AtMost(ttl))
 }
 
-// CountedFrom is when the leases in the answer to a call are counted from, given when its first copy
-// was sent and when the one that was answered was.
+// CountedFrom returns the instant from which the leases in a call's answer are counted. firstSent is
+// when the call's first copy was sent, and sent is when the copy that was answered was sent.
 func CountedFrom(call *pb.Call, firstSent, sent mono.Instant) mono.Instant {
 	if call.GetAccept() != nil {
 		return firstSent // Any copy may be the one that was granted, and a repeat renews nothing.
@@ -47,11 +47,11 @@ func CountedFrom(call *pb.Call, firstSent, sent mono.Instant) mono.Instant {
 	return sent
 }
 
-// Terms are those of all of a node's leases.
+// Terms are the settings that all of a node's leases share.
 type Terms struct {
 	// The application is told to stop a Margin before the deadline.
 	TTL, Margin time.Duration
-	// These say only when a lease is due for renewal by name. With no RenewPhase it never is: heartbeats keep it.
+	// These two say only when a lease is due to be renewed by name. If RenewPhase is nil, heartbeats keep every lease, and none is ever due.
 	RenewInterval time.Duration
 	RenewPhase    func(shard string) time.Duration
 }
@@ -59,7 +59,7 @@ type Terms struct {
 // A Book is a node's account of its leases. It has the tokens that the node renews, and those that it must never use again.
 //
 // byToken, byShard and schedule have the same leases. None of them has a token that was surrendered.
-// Each of those leases is shared or else is in alone.
+// Each of those leases either is shared, which means that it has the Book's deadline, or is in alone and has its own.
 type Book struct {
 	terms  Terms
 	events *[]Event
@@ -70,7 +70,7 @@ type Book struct {
 	tokenSum uint64
 
 	kept      mono.Instant // The deadline of the shared leases. It never moves backwards.
-	keptSince mono.Instant // From this answer on, kept has never run out.
+	keptSince mono.Instant // The shared deadline has not run out at any time since this instant.
 	partialAt mono.Instant // When an answer last kept leases and withheld some token.
 	shared    int          // How many leases are shared.
 	alone     []*lease     // The leases that are not, and some that have been forgotten.
@@ -102,11 +102,11 @@ type lease struct {
 	deadline mono.Instant // Never moves backwards. A shared lease has the Book's instead.
 	shared   bool
 	lapsed   bool
-	withheld bool // By the answer that last moved the shared deadline on.
+	withheld bool // The answer that last moved the shared deadline on withheld this lease.
 	yielding bool
 
 	renewAt mono.Instant
-	index   int // In the schedule.
+	index   int // Its place in the schedule.
 }
 
 // New returns an empty Book, which appends to events what the application must be told.
@@ -144,7 +144,7 @@ func (b *Book) Find(token Token) (Lease, bool) {
 	return Lease{}, false
 }
 
-// Seek begins a search for a shard. Only a call that is made during a search may win the shard.
+// Seek notes that the node is trying to win a shard. Only a call that is made between Seek and StopSeeking may win it.
 func (b *Book) Seek(shard string) {
 	if _, sought := b.sought[shard]; sought {
 		panic(fmt.Sprintf("shard %s is sought twice at once", shard))
@@ -161,9 +161,9 @@ type Grant struct {
 	From mono.Instant // See CountedFrom.
 }
 
-// deadlineOfGrant counts the heartbeats that were answered while the grant was on its way, as if the node had
-// known of the lease all along; see share. So a node that is alive can use a grant however slow the log is.
-// It counts none if one of them withheld a token, which may have been this very one.
+// deadlineOfGrant returns the deadline of a lease that has just been granted. Heartbeats that were answered while the grant was on
+// its way count for it, as if the node had known of the lease all along (see share). So a live node can use a grant however slow
+// the log is. But if one of those answers withheld a token, none of them counts, since that token may have been this grant's.
 func (b *Book) deadlineOfGrant(g Grant) mono.Instant {
 	own := deadline(g.From, b.terms.TTL)
 	if b.partialAt >= g.From {
@@ -180,7 +180,7 @@ type Verdict uint8
 
 const (
 	Usable       Verdict = iota + 1
-	AlreadySpent         // A release may end it at any moment.
+	AlreadySpent         // The node has surrendered the token, so a release may end the lease at any moment.
 	TooLate              // The process was frozen, and the answer is too old to act on.
 )
 
@@ -217,7 +217,7 @@ func (b *Book) Take(now mono.Instant, g Grant) (began bool) {
 	b.byShard[l.Shard] = l
 	b.schedule.add(l)
 	b.tokenSum += uint64(l.Token)
-	if until == b.kept { // A later one would be from a heartbeat that deadlineOfGrant has not counted.
+	if until == b.kept { // If the shared deadline is later, it comes from a heartbeat that deadlineOfGrant has not counted.
 		b.share(now, l)
 	}
 	if !l.shared {
@@ -227,8 +227,8 @@ func (b *Book) Take(now mono.Instant, g Grant) (began bool) {
 	return true
 }
 
-// Renewed takes the response to a heartbeat, which has renewed all of its tokens but the stale and the withheld ones, and
-// may have kept the rest. It returns the leases that had lapsed, and have resumed.
+// Renewed applies the response to a heartbeat. The leader has renewed every token that the heartbeat named, except the stale and
+// the withheld ones, and may have kept all the other leases too. Renewed returns the leases that had lapsed, and have now resumed.
 func (b *Book) Renewed(now, sent mono.Instant, beat *pb.HeartbeatRequest, response *pb.HeartbeatResponse) (resumed []Lease) {
 	for _, token := range response.GetStale() {
 		if l := b.byToken[Token(token)]; l != nil {
@@ -258,7 +258,7 @@ func (b *Book) Renewed(now, sent mono.Instant, beat *pb.HeartbeatRequest, respon
 	return resumed
 }
 
-// withhold leaves leases with the deadline that they have, before the shared one is moved on.
+// withhold gives each withheld lease a deadline of its own, so that it gains nothing when the shared deadline is moved on.
 func (b *Book) withhold(now mono.Instant, tokens []uint64) {
 	for _, token := range tokens {
 		b.partialAt = now
@@ -270,7 +270,7 @@ func (b *Book) withhold(now mono.Instant, tokens []uint64) {
 	}
 }
 
-// keep moves the shared deadline on, and then shares it with those that were granted or resumed since the last time.
+// keep moves the shared deadline on, and then gives it to the leases that have been granted or resumed since keep was last called.
 func (b *Book) keep(now, until mono.Instant, withheld map[Token]bool) {
 	b.lapseSharedIfDue(now)
 	if until <= b.kept || now >= b.stopAt(until) {
@@ -331,7 +331,7 @@ func (b *Book) extend(now mono.Instant, l *lease, until mono.Instant) (resumed b
 	if until <= b.deadlineOf(l) || now >= b.stopAt(until) {
 		return false
 	}
-	if l.shared { // The others may not have been renewed: a heartbeat may keep nothing while one lease is revoked.
+	if l.shared { // The other shared leases may not have been renewed: a heartbeat may keep nothing while one lease is revoked.
 		b.setApart(l)
 	}
 	b.noteUsed(now, l.deadline)
@@ -421,8 +421,8 @@ func (b *Book) spend(l Lease) {
 	}
 }
 
-// ReleaseEnded takes the end of a release that Surrender returned. If the cluster has said that the token is dead, no
-// call made from now on can return it. Otherwise it stays spent, and is an orphan, so that it will be released again.
+// ReleaseEnded is called when a release that Surrender returned is over. If the cluster has said that the token is dead, no call
+// made from now on can return it. Otherwise the token stays spent, and its lease is an orphan, which the node will release again.
 func (b *Book) ReleaseEnded(l Lease, dead bool) {
 	b.releasing[l.Token]--
 	if b.releasing[l.Token] == 0 {

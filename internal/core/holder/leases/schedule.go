@@ -78,7 +78,7 @@ func (b *Book) Orphaned(l Lease) bool {
 	return b.byToken[l.Token] == nil && !sought && b.releasing[l.Token] == 0
 }
 
-// noteUsed takes a deadline that is about to be moved on.
+// noteUsed records how much of a lease's time had been used. It is called just before the deadline old is moved on.
 func (b *Book) noteUsed(now, old mono.Instant) {
 	if old != mono.LongAgo {
 		whole := mono.AtMost(b.terms.TTL) - b.terms.Margin

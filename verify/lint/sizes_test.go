@@ -37,7 +37,7 @@ func TestNoTypeHasEightyMethods(t *testing.T) {
 
 // Each number is a choice that a reader must understand, and that may be wrong at another scale.
 func TestTheProductGainsNoConstants(t *testing.T) {
-	const most = 733
+	const most = 726
 	count := 0
 	eachProductFile(t, func(_ string, _ *token.FileSet, file *ast.File) {
 		ast.Inspect(file, func(node ast.Node) bool {

@@ -117,7 +117,7 @@ func (o *LeaderState) Sweep(now mono.Instant, slowLog bool) {
 		n := o.agenda[0].node
 		heard := o.heardThrough(now, n)
 		if heard > n.nextLook() && o.expiring[n.Name] == nil {
-			o.proposeExpiry(heard, n)
+			o.proposeExpiry(now, heard, n)
 			swept += len(n.Held)
 		}
 		if n.visit.remind && !slowLog {
@@ -136,7 +136,7 @@ func (o *LeaderState) Sweep(now mono.Instant, slowLog bool) {
 		}
 		o.agenda.move(n, max(now, o.onceHeard(now, n, n.nextVisit())))
 	}
-	o.sweeping = o.expiringLeases >= MaxSwept/2 && o.agenda.due(now)
+	o.sweeping = o.expiringLeases >= MaxSwept/2 && o.agenda.due(now) || o.sweeping && o.expiringLeases >= MaxSwept/16
 }
 
 // longGone reports whether a node has nothing to lose by being suspected, and has been silent for longer than any lateness of ours.
@@ -147,14 +147,21 @@ func (n *Node) longGone(heard mono.Instant) bool {
 
 // proposeExpiry ends all of a node's leases that have run out. That is one command, unless applying it would take
 // longer than applying the largest accept.
-func (o *LeaderState) proposeExpiry(now mono.Instant, n *Node) {
+//
+// A silent node that loses all its leases is suspected first, however slow the log is. Its shards could otherwise not be auctioned,
+// and a canvass by name costs ten times as much, so a leader that was slightly behind would fall far behind.
+func (o *LeaderState) proposeExpiry(now, heard mono.Instant, n *Node) {
 	d := n.visit.doomed
-	n.visit.doomed, n.visit.lookedAt = doomed{}, now
-	allRunOut := len(d.tokens) > 0 && len(d.tokens) == len(n.Held) && now > d.by && now > o.promises.AllRunOutBy(n)
+	n.visit.doomed, n.visit.lookedAt = doomed{}, heard
+	allRunOut := len(d.tokens) > 0 && len(d.tokens) == len(n.Held) && heard > d.by && heard > o.promises.AllRunOutBy(n)
 	released := func(token uint64) bool { return o.ending[Token(token)] > 0 }
 	if !allRunOut || slices.ContainsFunc(d.tokens, released) || !n.Warned || !o.forewarn(n) {
-		d.tokens = o.runOut(now, n)
+		d.tokens = o.runOut(heard, n)
 		o.survey(n)
+	}
+	losesAll := len(d.tokens) > 0 && len(d.tokens) == len(n.Held)
+	if losesAll && n.Expected() && n.silent(heard) && !o.inFlux(n.Name, n.Incarnation) && o.forewarn(n) {
+		o.proposeSuspect(now, n)
 	}
 	for some := range slices.Chunk(d.tokens, pb.MaxShards) {
 		o.Propose(&wire.Command{Kind: &wire.Command_Expire{Expire: &wire.Expire{Node: n.Name, Tokens: some}}})
@@ -266,5 +273,5 @@ func (a *agenda) Push(booked any) {
 
 func (a *agenda) Pop() any { panic("a node leaves the agenda") }
 
-// Sweeping reports whether more leases have run out than the last sweep could take.
+// Sweeping reports whether more leases have run out than one sweep could take, until nearly all of them have ended.
 func (o *LeaderState) Sweeping() bool { return o.sweeping }

@@ -38,10 +38,23 @@ func (c *Chooser) prepare(now mono.Instant, id lease.ShardID) {
 	}
 }
 
+// prepareLate takes a shard whose lease has just ended, and that has no auction. A leader that is short of time has not prepared them all,
+// and to make a vacancy of each would nearly double their cost.
+func (c *Chooser) prepareLate(now mono.Instant, touch lease.Touch) {
+	id, s := touch.Shard, c.leaderState.Shard(touch.Shard)
+	if c.justLapsed(now, s, touch) && c.classOf(s.LastHolder) == givenUp && c.vacancies.at(id) == nil && !c.dormant.all.has(id) {
+		c.newAuction(now, id, touch.Ended)
+	}
+}
+
 // lapsedAsPrepared reports whether all that has happened to a shard is that its holder's lease has run out.
 func (c *Chooser) lapsedAsPrepared(now mono.Instant, a *auction, s *lease.Shard, touch lease.Touch) bool {
-	return s.Vacant() && s.Ending == lease.Lost && s.Successor == 0 && len(s.Candidates) == int(a.candidates) && !touch.Recorded &&
-		!c.auctions.outdated(a) && !c.leaderState.Reporting(touch.Ended) && !c.failed(now, a.shard, touch.Ended)
+	return !c.auctions.outdated(a) && len(s.Candidates) == int(a.candidates) && c.justLapsed(now, s, touch)
+}
+
+func (c *Chooser) justLapsed(now mono.Instant, s *lease.Shard, touch lease.Touch) bool {
+	return s.Vacant() && s.Ending == lease.Lost && s.Successor == 0 && !touch.Recorded && !c.leaderState.Reporting(touch.Ended) &&
+		!c.failed(now, touch.Shard, touch.Ended)
 }
 
 // noteLapse takes an auction of which that is so.

@@ -14,7 +14,7 @@ import (
 // The auctions of a suspected holder are prepared while its ttl runs down (ahead.go). Once a lease has ended, the candidates are asked by
 // rosters, and answer with offers (rosters.go, offers.go).
 //
-// Whatever the rule was not shown ends an auction: a change to the shard or to a candidate's standing, a decline, or an offer that does
+// Whatever the rule was not shown ends an auction: a change to the shard or to the standing of a candidate that counts, a decline, or an offer that does
 // not fit. The vacancy is then judged afresh, and canvassed by name if it is no longer plain.
 
 // An auction is one cache line.
@@ -93,7 +93,8 @@ func (all *auctions) outdated(a *auction) bool {
 	return a.era != all.era && !(a.quorum && all.era-a.era <= all.outages)
 }
 
-// noteStanding takes a node whose record has changed.
+// noteStanding takes a node whose record has changed. An open auction with a quorum needs only the nodes that it has asked, so it goes on
+// when another comes back. A zone that returns in the middle of its failover would otherwise have all that is left begin again.
 func (c *Chooser) noteStanding(now mono.Instant, record *lease.Node) {
 	n, standing := c.node(record.ID), standingOf(record.Node)
 	if n.standing == standing {
@@ -101,9 +102,11 @@ func (c *Chooser) noteStanding(now mono.Instant, record *lease.Node) {
 	}
 	n.standing = standing
 	c.classify(now, n)
+	asked := c.column(n.id).hadLots
+	c.column(n.id).hadLots = asked && !standing.givenUp
 	for _, shards := range [...][]lease.ShardID{record.Held, record.Stands, record.KeptStands()} {
 		for i := 0; i < len(shards) && c.auctions.count > 0; i++ {
-			if a := c.auctions.at(shards[i]); a != nil {
+			if a := c.auctions.at(shards[i]); a != nil && (asked || !a.quorum || a.stage == prepared) {
 				c.reconsider(now, a)
 			}
 		}

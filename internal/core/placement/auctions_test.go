@@ -72,6 +72,10 @@ func (m *market) trade(lasts time.Duration) string {
 		m.inbox = slices.DeleteFunc(m.inbox, func(each addressed) bool { return m.respond(m.leaderState.Node(each.to), each.notice) })
 		m.chooser.TakeReady(m.now, func(o *Offer) {
 			r := m.offers[o]
+			if r.Incarnation != m.incarnation(r.Node) {
+				m.chooser.Drop(o)
+				return
+			}
 			var choices []*wire.Choice
 			r.Shards, choices = m.chooser.Award(m.now, o)
 			r.Offer = nil
@@ -210,6 +214,49 @@ func TestWhatChangesWhileTheTTLRunsDownCountsInTheChoice(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAShardIsAuctionedThoughItsHolderIsSuspectedOnlyAsItsLeaseEnds(t *testing.T) {
+	m := newMarket(synchronous(t), true)
+	m.suspect("n1")
+	m.expireAll("n1")
+	m.positions = map[string]int{"n2": 20, "n3": 21}
+	m.ends("n3", 2*tick)
+	m.hasSent(2, 0, 0)
+}
+
+func TestAHolderThatComesBackDoesNotHaveAnAuctionWithAQuorumBeginAgain(t *testing.T) {
+	m := doomed(t)
+	m.expireAll("n1")
+	m.positions = map[string]int{"n2": 20}
+	m.trade(tick)
+	m.silent = nil
+	m.apply(pb.CallOf(&pb.RegisterRequest{Node: "n1", IfNoneSince: new(m.leaderState.Revision())}))
+	m.trade(tick)
+	m.confirm("n1", "a")
+	m.positions["n3"] = 21
+	m.ends("n3", 2*tick)
+	m.hasSent(2, 0, 0)
+}
+
+func TestAnOfferCountsNoMoreOnceItsNodeHasRestarted(t *testing.T) {
+	m := doomed(t)
+	m.expireAll("n1")
+	m.positions = map[string]int{"n2": 20}
+	m.trade(tick)
+	m.comeBack("n2")
+	m.confirm("n2", "a")
+	m.positions["n3"] = 21
+	m.ends("", 10*time.Second)
+}
+
+func TestAShardWithAQuorumIsAuctionedBesideAMemberThatHasYetToConfirm(t *testing.T) {
+	m := newMarket(synchronous(t), true)
+	m.comeBack("n1")
+	m.expireAll("n1")
+	m.positions = map[string]int{"n2": 20, "n3": 21}
+	m.ends("n3", 2*tick)
+	m.hasSent(2, 0, 0)
 }
 
 func TestAPositionThatIsLoggedWithTheExpiryMustBeReached(t *testing.T) {
@@ -381,8 +428,9 @@ func randomMarket(t *testing.T, seed uint64, rosters bool) *market {
 		m.suspect("n1")
 		return m
 	}
-	m.suspect("n1")
-	m.trade(2 * tick)
+	if m.suspect("n1"); chance(70) { // Otherwise the lease ends before its auction is prepared.
+		m.trade(2 * tick)
+	}
 	return m
 }
 

@@ -17,6 +17,10 @@ const (
 	// When a live node has left this many notices of a shard unanswered, the canvass sees whether it can do without it.
 	timesTold = 3
 
+	// To go over a canvass costs as much as to look at so many lots of a roster. If repeats took most of each tick, the answers
+	// that they ask for would wait unread, and be asked for again.
+	lotsPerCanvass = 16
+
 	nodesInBlock = 32
 )
 
@@ -63,6 +67,7 @@ type column struct {
 	class     class
 	missed    bool // Some shard sleeps for want of it.
 	rosterDue bool // It has a turn coming.
+	hadLots   bool // Since the log last gave it up.
 	staleLots bool // Some of its lots may be of auctions that are over.
 }
 
@@ -268,7 +273,7 @@ func (c *Chooser) repeat(now mono.Instant) {
 			budget -= len(sent.roster.lots)
 			c.repeatRoster(now, sent)
 		default:
-			budget -= len(sent.shards)
+			budget -= lotsPerCanvass * len(sent.shards)
 			c.repeatNotice(now, sent)
 		}
 	}

@@ -147,6 +147,9 @@ func (c *Chooser) Changed(now mono.Instant, changes registry.Changes) {
 	for batch := range slices.Chunk(changes.Touched, lease.Batch) {
 		c.prefetchTouched(batch)
 		for _, touch := range batch {
+			if !c.auctions.present.has(touch.Shard) && touch.Ended != 0 {
+				c.prepareLate(now, touch)
+			}
 			if !c.auctions.present.has(touch.Shard) || !c.followAuction(now, touch) {
 				c.review(now, touch.Shard, touch.Ended != 0, touch.Ended)
 			}

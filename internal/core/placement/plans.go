@@ -95,13 +95,15 @@ func (c *Chooser) planByTheRule(now mono.Instant, id lease.ShardID, ended lease.
 }
 
 // supposeOffers gives a vacancy the same offer from each candidate that would be asked. It reports false if one of those
-// cannot answer a roster, or if one that is silent could come back without the log's knowing.
+// cannot answer a roster, or if one that is silent could come back without the log's knowing. A vacant shard with a quorum
+// can do without that one, since the rule then shows that the others have every confirmed write.
 func (c *Chooser) supposeOffers(now mono.Instant, v *vacancy, s *lease.Shard, reading succession.Reading) bool {
 	v.bids = c.scratch.bids[:0]
+	needsAll := s.Token != 0 || !c.leaderState.Gist(v.shard).Quorum
 	for i, candidate := range s.Candidates {
 		switch n := c.node(candidate.Node); {
 		case n.standing.givenUp:
-		case !c.leaderState.Glance(now, n.id).Live:
+		case needsAll && !c.leaderState.Glance(now, n.id).Live:
 			return false
 		case !c.counts(now, v.shard, &s.Candidates[i]):
 		case candidate.Unfit, !c.takesRosters(now, n), n.gives == succession.Bare:

@@ -55,6 +55,7 @@ type lotList struct {
 
 func (c *Chooser) addLot(n lease.NodeID, next lot, s *lease.Shard) {
 	l := &c.lots[n]
+	c.columns[n].hadLots = true
 	if len(l.all) == cap(l.all) {
 		if c.columns[n].staleLots { // A holder that is suspected again and again must not make the list grow for ever.
 			c.takeLots(n, 0)

@@ -86,7 +86,7 @@ func TestAMassExpiryIsPacedByTheLog(t *testing.T) {
 	for _, warning := range o.TakeProposals() {
 		o.Apply(0, warning)
 	}
-	var commands int
+	var expiries, suspicions int
 	for now := mono.Instant(2 * fleetTTL); o.Leases() > 0; now++ {
 		before := o.Leases()
 		for range 2 * lease.MaxExpiring / lease.MaxSwept {
@@ -94,14 +94,42 @@ func TestAMassExpiryIsPacedByTheLog(t *testing.T) {
 		}
 		for _, cmd := range o.TakeProposals() {
 			o.Apply(now, cmd)
-			commands++
+			if cmd.GetSuspect() != nil {
+				suspicions++
+			} else if expiries++; !o.NodeNamed(cmd.GetExpire().Node).Suspected() {
+				t.Fatalf("%s has lost all its leases, and is not suspected", cmd.GetExpire().Node)
+			}
 		}
 		if ended := before - o.Leases(); ended == 0 || ended > lease.MaxExpiring+shards/fleetNodes {
 			t.Fatalf("%d of %d leases were expiring at once", ended, before)
 		}
 	}
-	if commands != fleetNodes {
-		t.Errorf("%d nodes took %d commands", fleetNodes, commands)
+	if expiries != fleetNodes || suspicions != fleetNodes {
+		t.Errorf("%d nodes took %d expiries and %d suspicions", fleetNodes, expiries, suspicions)
+	}
+}
+
+// A node that was asked before the last of them would have to be asked again.
+func TestAMassExpiryLastsUntilItsCommandsAreApplied(t *testing.T) {
+	table, _ := fleet(2 * lease.MaxSwept / fleetNodes * fleetNodes)
+	o, now := table.TakeOffice(0), mono.Instant(2*fleetTTL)
+	for _, n := range o.Nodes() {
+		o.Propose(&wire.Command{Kind: &wire.Command_Warn{Warn: &wire.Warn{Node: n.Name}}})
+	}
+	for _, warning := range o.TakeProposals() {
+		o.Apply(0, warning)
+	}
+	for o.Expiring() < o.Leases() {
+		o.Sweep(now, true)
+	}
+	if o.Sweep(now, true); !o.Backlog().Expiring {
+		t.Errorf("it is over with %d expiries in the log", o.Expiring())
+	}
+	for _, cmd := range o.TakeProposals() {
+		o.Apply(now, cmd)
+	}
+	if o.Sweep(now, true); o.Backlog().Expiring {
+		t.Error("it goes on with no lease left")
 	}
 }
 

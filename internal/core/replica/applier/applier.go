@@ -24,8 +24,11 @@ const (
 	// One flush applies about this much, a few milliseconds' work, so that a server that is catching up
 	// still answers its heartbeats.
 	maxApplyBytes = 128 << 10
-	// An expiry is a few bytes and as much work as a grant, so each shard that changes counts as more.
-	shardBytes = 128
+	// An expiry is a few bytes and as much work as a grant, so each shard that changes counts as more. Too high a price leaves applying
+	// so little of a busy loop that calls time out in the log, and their copies then take the rest.
+	shardBytes = 32
+	// So many shards that have changed are still in the processor's cache.
+	cachedShards = 512
 	// Applying stops while this much waits for the store.
 	maxUnstoredBytes = 32 << 20
 
@@ -80,7 +83,7 @@ func (a *Applier) BeginFlush() { a.appliedBytes = 0 }
 func (a *Applier) Tired() bool { return a.appliedBytes >= maxApplyBytes }
 
 // FillsCache reports whether it is time to Store. The shards that have changed are read again then, and should still be in the processor's cache.
-func (a *Applier) FillsCache() bool { return shardBytes*len(a.Leases.Touched()) >= maxApplyBytes/2 }
+func (a *Applier) FillsCache() bool { return len(a.Leases.Touched()) >= cachedShards }
 
 // HasRoom reports whether more may be applied now.
 func (a *Applier) HasRoom() bool { return a.unstoredBytes < maxUnstoredBytes && !a.Tired() }

@@ -1,15 +1,15 @@
 // Package api serves a server's callers: gRPC, the same calls as JSON, sessions, watches, backups, probes and the ports of the etcd gateway.
 //
-// Every call takes the same steps, whichever port it comes on:
+// Every call of our own API takes the same steps, whether it comes by gRPC, as JSON or in a session:
 //
 //  1. It is weighed and charged to its caller before it is decoded (metered.go, decode.go).
 //  2. Its caller is identified by certificate, and the call is refused unless that certificate allows it (admit and authorize, in grpc.go).
 //  3. It is given a session, and put in the host's inbox if its caller has room (submit, in session.go). A unary call is a session of one answer.
 //  4. The host's loop delivers the reply to that session, where it waits until the caller's connection takes it.
 //
-// Two promises rest on this package. The leader believes the certificate that a call carries, so no call may reach the inbox without passing
-// authorize, but for the server's own. And a call that has reached the inbox may still take effect, so one that gets no answer in time is
-// reported as OUTCOME_UNKNOWN, and never as refused.
+// Two promises rest on this package. The leader trusts the certificate that a call carries, so no caller's call may reach the inbox without passing
+// authorize. (The etcd gateway checks its own callers, in package etcd, and then calls as the server.) And a call that has reached the inbox may still
+// take effect, so one that gets no answer in time is reported as OUTCOME_UNKNOWN, and never as refused.
 //
 // The package also has the few calls that a server makes to the API of another, to see whether callers could reach it (cluster.go, checkup.go).
 //

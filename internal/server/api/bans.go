@@ -17,29 +17,30 @@ import (
 	"tenure/internal/network/certs"
 )
 
-// This file keeps the ban of a server from stopping the cluster. The log cannot judge that, since it does not know who has which certificate.
+// This file has the calls about bans, and the check of a certificate against them. It also keeps the ban of a server from stopping the cluster. The
+// log cannot judge that, since it does not know which server has which certificate.
 
 func bansAServer(r *pb.BanRequest) bool { return r.GetRole() == string(certs.Server) && !r.Undo }
 
 var errBanInSession = pb.Refuse(pb.Reason_INVALID, "a server cannot be banned in a session; call ClusterService.Ban")
 
-// vetServerBan refuses a ban unless a majority answers with certificates that it spares.
+// vetServerBan refuses a ban unless a majority of the voters answers with certificates that would not be banned.
 func (s clusterService) vetServerBan(ctx context.Context, r *pb.BanRequest) error {
 	if _, err := s.require(ctx, certs.Caller.MayOperate); err != nil {
 		return err
 	}
-	list, err := s.Bans(ctx, &pb.BansRequest{}) // The leader's, in case this server has yet to hear of the last ban.
+	list, err := s.Bans(ctx, &pb.BansRequest{}) // This is the leader's list, in case this server has yet to hear of the last ban.
 	if err != nil {
 		return err
 	}
 	view := s.host.Status.Load().View
-	if former.InForceAt(view.Configuration.VersionInForce()) { // An older server would keep its links.
+	if former.InForceAt(view.Configuration.VersionInForce()) { // A server of an older release would keep its links to the banned one.
 		return s.refusedAt(connOf(ctx), pb.Refuse(pb.Reason_INVALID, "a server can be banned only at version 10; run `tenure cluster upgrade` first"))
 	}
 	if s.Certs == nil {
 		return nil
 	}
-	next, _ := bans.List{Bans: &wire.Bans{Bans: list.Bans}}.Apply(r, nil, 0) // Any refusal is for the log to give.
+	next, _ := bans.List{Bans: &wire.Bans{Bans: list.Bans}}.Apply(r, nil, 0) // If the ban is invalid, the log will refuse it.
 	shown := s.certificatesOfMembers(ctx, view)
 	if refusal := cmp.Or(bans.RefuseShared(r, view.Configuration, shown), bans.KeepMajority(next, view.Configuration, shown)); refusal != nil {
 		return s.refusedAt(connOf(ctx), refusal)
@@ -95,7 +96,8 @@ func (s *server) refuseCertificate(caller certs.Caller) *pb.Refusal {
 		return errExpired
 	case s.host.Banned(caller.Certificate):
 		return bans.Refusal(caller.Certificate)
-	case caller.Unscoped && !former.InForceAt(s.host.Status.Load().View.Configuration.VersionInForce()): // Not in mid-upgrade.
+	// Such a certificate is accepted until the upgrade to version 10 is complete.
+	case caller.Unscoped && !former.InForceAt(s.host.Status.Load().View.Configuration.VersionInForce()):
 		return pb.Refuse(pb.Reason_UNAUTHENTICATED, "the certificate of %v does not say which shards or keys it is for; "+
 			"issue it with the alternative name URI:tenure://prefix/PREFIX, or URI:%s", caller, certs.AllShardsURI)
 	}

@@ -22,7 +22,7 @@ import (
 	"tenure/verify/bubble"
 )
 
-func TestUnknownFieldsAreDroppedAtTheGateway(t *testing.T) {
+func TestUnknownFieldsAreDroppedOnArrival(t *testing.T) {
 	put := &pb.PutRequest{Key: "k"}
 	calls := &pb.Calls{Calls: []*pb.Call{{Request: &pb.Call_Put{Put: put}}}}
 	want := proto.CloneOf(calls)

@@ -17,10 +17,10 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// This file finds out whether a new caller could reach this server, which the connections that it has do not show.
+// This file finds out whether a new caller could reach this server. The connections that the server already has do not show that.
 
-// Examine returns nil if all is well. An address is tried only if its flags have changed, since not every network lets a machine
-// reach itself as others do.
+// Examine returns nil if all is well. It dials one of the server's own addresses only if the flags for that have changed, since not every network lets
+// a machine reach itself as others do.
 func (s *server) Examine(ctx context.Context, view *pb.View) *wire.Checkup {
 	recorded := view.Configuration.Server(view.Server)
 	if recorded == nil {
@@ -64,14 +64,15 @@ func mismatch(running, recorded *pb.Server) string {
 	return "runs with " + strings.Join(differences, ", and with ") + ", which the cluster still goes by; put its flags back, or replace it"
 }
 
-// distrusted reports whether certificates now keep this server from more of those that it hears than are on its side, itself included.
-// That is how one fares which was missed when the authority was replaced.
+// distrusted reports whether this server is in the minority over certificates. It probes the servers that it still hears on its old links, and counts
+// those with which a new handshake fails. This happens to a server that was missed when the certificate authority was replaced.
 func (s *server) distrusted(ctx context.Context, view *pb.View) bool {
 	heard := slices.DeleteFunc(othersIn(view), func(other *pb.Server) bool { return slices.Contains(view.Silent, other.Id) })
 	return 2*s.countProbes(ctx, heard, blamesACertificate) > len(heard)+1
 }
 
-// AuthorityHasChanged reports whether this server holds back another authority's files, and most servers do too or have left the old one.
+// AuthorityHasChanged reports whether this server has been given another authority's files, which it does not use yet, and most servers have either
+// been given them too or have left the old authority.
 func (s *server) AuthorityHasChanged(ctx context.Context, view *pb.View) bool {
 	changed := func(err error) bool { return errors.Is(err, errHoldsBack) || blamesACertificate(err) }
 	return s.holdsBack() && 2*(s.countProbes(ctx, othersIn(view), changed)+1) > len(view.Configuration.Servers)
@@ -79,7 +80,7 @@ func (s *server) AuthorityHasChanged(ctx context.Context, view *pb.View) bool {
 
 func (s *server) holdsBack() bool { return s.Certs != nil && s.Certs.HoldsBack() }
 
-// holdsBackHeader is how a server says so to a probe.
+// holdsBackHeader tells a probe that this server has another authority's files, and does not use them yet.
 const holdsBackHeader = "Tenure-Holds-Back-Certificates"
 
 var errHoldsBack = errors.New("the server holds back another authority's files")

@@ -26,7 +26,7 @@ import (
 	"tenure/internal/server/watch"
 )
 
-// How long a server named in a reshape has to answer: three round trips, and half of the 2 s promise.
+// sightingTimeout is how long a server that is named in a reshape has to answer. It allows three round trips, and is half of the 2 s promise.
 const sightingTimeout = time.Second
 
 // lookUpTimeout allows for one dead name server, and leaves time for a sighting.
@@ -94,14 +94,15 @@ func (s clusterService) Reshape(ctx context.Context, r *pb.ReshapeRequest) (*pb.
 		return nil, err
 	}
 	answer, err := s.ask(ctx, replica.Request{Call: call, Sightings: sightings})
-	if response := answer.GetReshape(); response != nil { // Its zones are the recorded ones, whatever the servers now run with.
+	// The plan uses the recorded zones, so the status must warn of any server that now runs with another.
+	if response := answer.GetReshape(); response != nil {
 		response.Warnings = append(response.Warnings, cluster.Warnings...)
 	}
 	return answer.GetReshape(), err
 }
 
-// lookUpNewcomer keeps a slow name server from being taken for a dead newcomer, and a newcomer from being sought where its
-// name once led. The look-up goes on, so a retry has its answer.
+// lookUpNewcomer resolves a newcomer's name before it is dialled. A slow name server would otherwise be taken for a dead newcomer, or the newcomer be
+// sought at an address that its name no longer has. A look-up that times out goes on, so its answer is ready for a retry.
 func (s *server) lookUpNewcomer(ctx context.Context, address string, members []*pb.Server) error {
 	if s.Network != nil || slices.ContainsFunc(members, func(member *pb.Server) bool { return member.Address == address }) {
 		return nil
@@ -117,8 +118,8 @@ func (s *server) lookUpNewcomer(ctx context.Context, address string, members []*
 	return nil
 }
 
-// vet refuses a server that answers, but could not serve under the address that the configuration has or would have
-// for it. That is the address which nodes are told, and Raft's traffic, on another port, never tries it.
+// vet refuses a server that answers, but could not serve at the address that the configuration has or would have for it. Nodes are sent to that
+// address. Raft uses another port, so nothing else would find out that it is wrong.
 func (s *server) vet(ctx context.Context, seen membership.Sighting, config *pb.Configuration) error {
 	found := seen.Found.GetServer()
 	if found == nil {
@@ -131,7 +132,8 @@ func (s *server) vet(ctx context.Context, seen membership.Sighting, config *pb.C
 	}
 	switch {
 	case recorded == seen.Address, s.sight(ctx, recorded).Found.GetServer().GetId() == found.Id:
-		if member != nil || !seen.Found.Build.Knows(wire.ServedAt(config.VersionInForce())) { // The plan refuses the second, and says more.
+		// A build that is too old is refused by the reshape's plan, with a better message.
+		if member != nil || !seen.Found.Build.Knows(wire.ServedAt(config.VersionInForce())) {
 			return nil
 		}
 		newcomer := found.ReachedAt(seen.Address)
@@ -154,7 +156,8 @@ func (s *server) vetHTTP(ctx context.Context, newcomer *pb.Server) error {
 	return nil
 }
 
-// vetRaft refuses a newcomer that could never catch up. Silence proves nothing, since a cut may heal: the status then names it.
+// vetRaft refuses a newcomer whose Raft port refuses connections, since it could never catch up. Silence is not refused, because a cut network may
+// heal. The cluster's status then names the server.
 func (s *server) vetRaft(ctx context.Context, newcomer *pb.Server) error {
 	ctx, cancel := context.WithTimeout(ctx, lookUpTimeout)
 	defer cancel()
@@ -215,7 +218,8 @@ func (s clusterService) Describe(ctx context.Context, r *pb.DescribeRequest) (*p
 	return d, nil
 }
 
-// vetFounders leaves this server out, since one that is behind NAT may be unable to reach its own address.
+// vetFounders checks that the other founders' Raft ports can be reached. It leaves this server out, since a server behind NAT may be unable to reach
+// its own address.
 func (s *server) vetFounders(ctx context.Context, first *pb.Configuration) error {
 	if _, err := s.require(ctx, certs.Caller.MayOperate); err != nil {
 		return err

@@ -19,7 +19,8 @@ import (
 // request that its caller's role could never make is not decoded at all.
 
 const (
-	// A fleet's renewals and most of its writes are no longer than this. Counting their fields would cost more than a guess can be out.
+	// The fields of a message up to this size are estimated, since counting them would cost more than the estimate can be wrong by. A fleet's renewals
+	// and most of its writes are this small.
 	smallMessage = 512
 	// JSON costs about this many times as much to decode.
 	jsonMarkup = 10
@@ -87,8 +88,8 @@ func decodeRequest(b []byte, into proto.Message) error {
 	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(b, into)
 }
 
-// decodeCall is decodeRequest for a call in a session. Its names and value share one copy of its bytes, unless most of those are
-// of no use: an open call is charged only for what it has.
+// decodeCall is decodeRequest for a call in a session. The call's names and value point into one copy of the encoded bytes. But if over half of those
+// bytes are unknown fields, the call is decoded again without sharing, since its caller is charged only for the fields that were kept.
 func decodeCall(b []byte) (*pb.Call, error) {
 	call, err := codec.DecodeCall(bytes.Clone(b))
 	if err != nil || len(b) <= smallMessage || call.SizeVT() >= len(b)/2 {
@@ -112,7 +113,7 @@ func decodeJSON(from *callers.Conn, body []byte, into proto.Message) error {
 	return err
 }
 
-// weighJSON counts commas for fields. Base64 has none, and names and keys are short.
+// weighJSON is weigh for JSON. It estimates the fields by counting commas, since base64 has none, and names and keys are short.
 func weighJSON(from *callers.Conn, body []byte) error {
 	fields := bytes.Count(body, []byte(","))
 	if fields > pb.MaxFields {
@@ -137,7 +138,8 @@ var rights = func() map[protowire.Number]pb.Right {
 	return rights
 }()
 
-// rightTo says who may call a method that takes that request. One that no Call carries checks for itself, and is small.
+// rightTo says who may call a method that takes the given request. A request that no Call carries is small, so anybody may send it, and its method
+// checks the caller's right itself.
 func rightTo(request protoreflect.MessageDescriptor) pb.Right {
 	fields := new(pb.Call).ProtoReflect().Descriptor().Fields()
 	for i := range fields.Len() {

@@ -49,7 +49,7 @@ func TestAMessageOfTooManyElementsIsRefusedUndecoded(t *testing.T) {
 		}
 		return p.refusal
 	}
-	for door, receive := range map[string]func() error{
+	for port, receive := range map[string]func() error{
 		"a session":            func() error { return streamOf(newConn(), certs.Node).Receive(inSession) },
 		"gRPC":                 func() error { return overGRPC(unary) },
 		"gRPC, behind a group": func() error { return overGRPC(append(group, unary...)) },
@@ -57,7 +57,7 @@ func TestAMessageOfTooManyElementsIsRefusedUndecoded(t *testing.T) {
 	} {
 		var err error
 		if made := allocations(func() { err = receive() }); err != errTooManyFields || made > 10_000 {
-			t.Errorf("%s: it cost %d allocations, and ended with %v", door, made, err)
+			t.Errorf("%s: it cost %d allocations, and ended with %v", port, made, err)
 		}
 	}
 }

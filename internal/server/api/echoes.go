@@ -8,9 +8,9 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 )
 
-// A caller may copy a whole answer into its next request, as a node does with that of its registration. It must go on working when
-// the answer gains a field. But JSON cannot drop every unknown field: a renewal that had its token under the wrong name would succeed,
-// and renew nothing. So it drops only echoes, which are the names that answers have and no request has.
+// echoes are the names of the fields that some answer has and no request has. A caller may copy a whole answer into its next request, as a node does
+// with the answer to its registration, and must go on working when that answer gains a field. But the JSON port cannot ignore every unknown field: a
+// renewal that had its token under the wrong name would succeed, and renew nothing. So it ignores only these.
 var echoes = func() map[string]bool {
 	asked, answered := map[string]bool{}, map[string]bool{}
 	protoregistry.GlobalFiles.RangeFilesByPackage("tenure.v1", func(file protoreflect.FileDescriptor) bool {
@@ -35,8 +35,8 @@ func noteNames(names map[string]bool, of protoreflect.MessageDescriptor) {
 	}
 }
 
-// withoutEchoes reports false if the body has none. It leaves one that the request has as a condition: a put with a revision in place
-// of an if_revision would overwrite what its caller meant to protect.
+// withoutEchoes removes the echoes from a body, and reports false if there were none. It keeps a field NAME if the request has a condition if_NAME, so
+// that the call is refused. A put that said revision where it meant if_revision would otherwise overwrite what its caller meant to protect.
 func withoutEchoes(body []byte, request protoreflect.MessageDescriptor) ([]byte, bool) {
 	var fields map[string]json.RawMessage
 	if json.Unmarshal(body, &fields) != nil {

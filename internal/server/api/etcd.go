@@ -46,7 +46,7 @@ func (s *server) startEtcd() (stop func(), err error) {
 	forGateway := etcdHost{s, s.openPassage(ctx, share/2), s.openPassage(ctx, share/4), s.openPassage(ctx, share/4)}
 	gateway := etcd.Open(ctx, forGateway, ownConn(s.callers), s.budget, config != nil)
 	port := gateway.Listen(s.callers.Listen(listener), config, s.refuseCertificate)
-	// The port has made the handshake, and has the buffer.
+	// The port has already made the TLS handshake, and does the buffering.
 	g := s.newGRPC(insecure.NewCredentials(), grpc.ReadBufferSize(0), grpc.MaxConcurrentStreams(etcd.MaxOpen))
 	for _, service := range etcd.Services() {
 		g.RegisterService(service, gateway)
@@ -62,7 +62,8 @@ func (s *server) startEtcd() (stop func(), err error) {
 	return func() { cancel(); listener.Close(); g.Stop(); h.Close() }, nil
 }
 
-// reportGateway tells of an instant, and not of a delay, so that a report which is itself held up makes the gateway seem further behind.
+// reportGateway tells the replica, again and again, the instant up to which the etcd gateway has heard every keep-alive. It reports an instant and not
+// a delay, so that a report which is itself held up makes the gateway seem further behind.
 func (s *server) reportGateway(ctx context.Context, gateway *etcd.Gateway, address string) {
 	for tick := time.Tick(timing.Gossip); ctx.Err() == nil; <-tick {
 		through := mono.Instant(gateway.HeardThrough().Sub(s.host.Started))
@@ -76,13 +77,13 @@ func (s *server) reportGateway(ctx context.Context, gateway *etcd.Gateway, addre
 // An etcdHost is what the gateway needs of the server.
 type etcdHost struct {
 	*server
-	// They divide one caller's share, so that a flood of one sort of call holds up no other.
+	// These divide one caller's share, so that a flood of one sort of call holds up no other sort.
 	light, heavy, keepAlives *passage
 }
 
 func (h etcdHost) View() *pb.View { return h.host.Status.Load().View }
 
-// maxLightWeight is that of a call of under 16 KiB, with the least effort.
+// maxLightWeight is the weight of a call that has under 16 KiB and asks for the least effort.
 const maxLightWeight = 16
 
 func (h etcdHost) Submit(ctx context.Context, call *pb.Call) (answered <-chan *pb.Answer) {
@@ -92,7 +93,8 @@ func (h etcdHost) Submit(ctx context.Context, call *pb.Call) (answered <-chan *p
 	case kind.Weight <= maxLightWeight:
 		return h.light.submit(ctx, call)
 	}
-	// A call is found to be heavy only after its connection has gone on to others. So each caller lines up with one at a time.
+	// A call is found to be heavy only after its connection has gone on to read others. So each caller may have only one waiting in the line for heavy
+	// calls.
 	connOf(ctx).WhenBelow(ctx, pb.Metadata, math.MaxInt, func() { answered = h.heavy.submit(ctx, call) })
 	return answered
 }

@@ -9,8 +9,8 @@ import (
 	"tenure/internal/core/replica"
 )
 
-// These are the calls with which an operator runs a fleet. Only the store can tell a mistyped prefix or name, and the log cannot wait
-// for it. So two of them read first.
+// These are the calls with which an operator runs a fleet. Only the store can tell that a prefix or a name is mistyped, and applying the log cannot
+// wait for the store. So Pause and Retire read first, and then write.
 
 func (s leaseService) Pause(ctx context.Context, r *pb.PauseRequest) (*pb.PauseResponse, error) {
 	call := pb.CallOf(r)
@@ -61,7 +61,8 @@ func (s leaseService) Retire(ctx context.Context, r *pb.RetireRequest) (*pb.Reti
 	return response, err
 }
 
-// unretire gives a request that has no date one from before its check, so that a page which is deleted after that overtakes it.
+// unretire undoes a retirement. If the request names no revision, unretire gives it one from before its own check. The log then refuses it if any of
+// the shard's keys are deleted after that check.
 func (s leaseService) unretire(ctx context.Context, r *pb.RetireRequest) (*pb.RetireResponse, error) {
 	dated := r.IfNoneSince != nil
 	if !dated {
@@ -73,7 +74,8 @@ func (s leaseService) unretire(ctx context.Context, r *pb.RetireRequest) (*pb.Re
 	}
 	r.After = ""
 	page, err := s.checkRetire(ctx, r)
-	mayBeCopy := dated && pb.RefusalOf(err).GetReason() == pb.Reason_NOT_FOUND // Only the log knows.
+	// This may be a repeat of a request that took effect, which only the log can tell.
+	mayBeCopy := dated && pb.RefusalOf(err).GetReason() == pb.Reason_NOT_FOUND
 	if r.DryRun || err != nil && !mayBeCopy {
 		return page, err
 	}
@@ -84,7 +86,8 @@ func (s leaseService) unretire(ctx context.Context, r *pb.RetireRequest) (*pb.Re
 func (s leaseService) checkRetire(ctx context.Context, r *pb.RetireRequest) (*pb.RetireResponse, error) {
 	rest := proto.CloneOf(r)
 	page, err := s.tryRetire(ctx, rest)
-	for page.GetNext() != "" && len(page.Erase) == 0 && (page.Done > 0 || page.Next != rest.After) { // An earlier leader echoes the cursor.
+	// A leader of an earlier release returns the cursor unchanged.
+	for page.GetNext() != "" && len(page.Erase) == 0 && (page.Done > 0 || page.Next != rest.After) {
 		rest.Shards, rest.After = rest.Shards[page.Done:], page.Next
 		page, err = s.tryRetire(ctx, rest)
 	}

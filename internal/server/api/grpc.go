@@ -88,12 +88,13 @@ func (s *server) reportHealth(ctx context.Context, checks *health.Server) {
 	}
 }
 
-// ready reports whether a call sent here would be served or redirected, and the next server of a rolling restart may be stopped.
+// ready reports whether a call sent here would be served or redirected. A rolling restart waits for that before it stops the next server.
 func (s *server) ready() bool { return s.host.Status.Load().Ready }
 
 var errExpired = pb.Refuse(pb.Reason_UNAUTHENTICATED, "the caller's certificate has expired; renew it and connect again")
 
-// admit says who is calling; nil without TLS, where anybody may do anything.
+// admit says who is calling, or refuses a call that is for another cluster or has a bad certificate. Without TLS it returns no caller, and anybody may
+// do anything.
 func (s *server) admit(ctx context.Context) (*certs.Caller, *pb.Refusal) {
 	cluster := s.host.Status.Load().View.Configuration.GetClusterId()
 	if wanted := metadata.ValueFromIncomingContext(ctx, pb.ClusterHeader); len(wanted) > 0 && cluster != "" && wanted[0] != cluster {
@@ -132,9 +133,9 @@ func (s *server) requireRight(ctx context.Context, right pb.Right) error {
 	return err
 }
 
-// authorize is the one way in for a call, on whichever port it comes.
+// authorize checks that the caller may make the call. Every call of our own API passes through it, whether it came by gRPC, as JSON or in a session.
 func authorize(caller *certs.Caller, call *pb.Call) *pb.Refusal {
-	call.Certificate = nil // The leader believes it.
+	call.Certificate = nil // The leader trusts this field, so a caller must not be able to set it.
 	if caller == nil {
 		return nil
 	}

@@ -70,8 +70,8 @@ func (l curtListener) Accept() (net.Conn, error) {
 	return &curtConn{Conn: conn}, nil
 }
 
-// A curtConn hangs up on a caller whose time has run out. net/http would take half a line for a whole one, and answer 400, which
-// is final, to a caller that may only have been paused.
+// A curtConn closes a connection whose read has timed out. Otherwise net/http would take half a line for a whole one, and answer 400. That tells the
+// caller not to try again, although it may only have been paused.
 type curtConn struct {
 	net.Conn
 	interrupted atomic.Bool // The deadline was past when it was set, which is how net/http ends a read of its own.
@@ -90,8 +90,8 @@ func (c *curtConn) Read(b []byte) (int, error) {
 	return n, err
 }
 
-// againstRebinding keeps web pages from a server in plain text that counts on being on loopback. A site can point its own
-// name there, and the browser then takes this server for that site's. It does send the name.
+// againstRebinding guards a server that listens on loopback in plain text against DNS rebinding. A web site can point its own name at loopback, and a
+// browser then lets the site's pages call this server. The browser still sends the site's name as the Host, so an unknown Host is refused.
 func (s *server) againstRebinding(at net.Addr, next http.Handler) http.Handler {
 	if address, _ := netip.ParseAddrPort(at.String()); s.Certs != nil || !address.Addr().IsLoopback() {
 		return next
@@ -108,13 +108,13 @@ func (s *server) againstRebinding(at net.Addr, next http.Handler) http.Handler {
 	})
 }
 
-// worthGuarding leaves out what no page can have sent, since a browser gives every POST an Origin, and the probes, which tell no secret.
+// worthGuarding is false for a POST with no Origin, which no browser sends, and for the probes, which reveal nothing secret.
 func worthGuarding(r *http.Request) bool {
 	probe := slices.Contains([]string{"/livez", "/readyz", "/health", "/version"}, r.URL.Path)
 	return r.Header.Get("Origin") != "" || r.Method != http.MethodPost && !probe
 }
 
-// costOf takes only calls and probes to be cheap.
+// costOf charges a call or a probe as one request, and anything else as a whole page.
 func costOf(r *http.Request) time.Duration {
 	if strings.HasPrefix(r.URL.Path, "/v1/") || strings.HasPrefix(r.URL.Path, "/v3") || r.URL.Path == "/livez" || r.URL.Path == "/readyz" {
 		return backpressure.RequestCost
@@ -137,7 +137,7 @@ func localAddress(r *http.Request) net.Addr {
 	return r.Context().Value(http.LocalAddrContextKey).(net.Addr)
 }
 
-// A holdingWriter tells the ledger of an answer until the kernel has taken it.
+// A holdingWriter counts an answer among its caller's held bytes, until the kernel has taken it.
 type holdingWriter struct {
 	http.ResponseWriter
 	conn *callers.Conn
@@ -151,7 +151,7 @@ func (w holdingWriter) Write(b []byte) (int, error) {
 	return w.ResponseWriter.Write(b)
 }
 
-// A holdingReader tells the ledger of a body as it comes.
+// A holdingReader counts a request's body among its caller's held bytes, as it arrives.
 type holdingReader struct {
 	io.Reader
 	conn *callers.Conn
@@ -209,7 +209,7 @@ func (s *server) jsonCall(impl any, method grpc.MethodDesc, right pb.Right) http
 	}
 }
 
-// writeLargeRead sends a refusal instead if the server is too far behind with others. A read can be asked again.
+// writeLargeRead writes a large answer, or a refusal if the server is too busy encoding others. That is safe because a read can be repeated.
 func (s *server) writeLargeRead(w http.ResponseWriter, r *http.Request, response proto.Message) {
 	conn := callers.At(localAddress(r))
 	sent := sending(conn, response)
@@ -225,7 +225,7 @@ func (s *server) writeLargeRead(w http.ResponseWriter, r *http.Request, response
 	}
 }
 
-// callContext says of an HTTP request what gRPC would say of a call.
+// callContext gives an HTTP request the peer and the headers that a gRPC call has in its context, so that one handler serves both.
 func callContext(r *http.Request) context.Context {
 	p, ctx := &grpcpeer.Peer{LocalAddr: localAddress(r)}, r.Context()
 	if r.TLS != nil {

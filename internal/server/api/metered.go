@@ -23,7 +23,8 @@ import (
 	"tenure/internal/server/callers"
 )
 
-// gRPC decodes and encodes with no word of whose message it is. So here every method hands its codec a parcel that says.
+// gRPC does not tell its codec whose message it is decoding or encoding, so the codec could charge nobody. Every method therefore wraps its messages
+// in a parcel, which names the connection.
 
 // methodRights says who may call each method of the contract, by its full name.
 var methodRights = func() map[string]pb.Right {
@@ -51,7 +52,8 @@ func (s *server) admitStream(ctx context.Context, call *tap.Info) (context.Conte
 		}
 	}
 	headerBytes := sizeOf(call.Header)
-	conn.Spend(time.Duration(headerBytes) * 4 * backpressure.ByteCost) // HPACK repeats a header for one byte, so the transfer has not paid.
+	// HPACK can repeat a whole header for one byte, so the bytes that were read have not paid for the headers.
+	conn.Spend(time.Duration(headerBytes) * 4 * backpressure.ByteCost)
 	conn.OpenStream(ctx, headerBytes)
 	return ctx, nil
 }
@@ -65,7 +67,7 @@ func sizeOf(headers metadata.MD) (bytes int) {
 	return bytes
 }
 
-// A parcel is a message on its way in or out. One that comes in may be taken by a receiver instead.
+// A parcel is a message on its way in or out, with its connection. For an incoming one, message is either a proto.Message or a receiver.
 type parcel struct {
 	conn    *callers.Conn
 	message any
@@ -73,7 +75,7 @@ type parcel struct {
 	sent    func()      // If there is one, it is told when gRPC has done with a large message.
 }
 
-// A receiver decodes for itself.
+// A receiver takes a message's bytes, and decodes them itself.
 type receiver func(message []byte) error
 
 type grpcCodec struct{}
@@ -91,7 +93,7 @@ func (grpcCodec) Unmarshal(data mem.BufferSlice, into any) error {
 		}
 		return nil
 	}
-	// A hundred come in one read, which has paid for them. With a turn for each, they would outlast their leases.
+	// A hundred of etcd's keep-alives come in one read, which has paid for them. If each waited for a turn, their leases would expire first.
 	if _, keepAlive := p.message.(*etcdserverpb.LeaseKeepAliveRequest); keepAlive && data.Len() <= 1+binary.MaxVarintLen64 {
 		return decode()
 	}
@@ -123,7 +125,8 @@ func (grpcCodec) Marshal(from any) (mem.BufferSlice, error) {
 	return mem.BufferSlice{mem.NewBuffer(&b, unholder{conn: p.conn, sent: p.sent})}, err
 }
 
-// An unholder is a pool only so as to be given the buffer back.
+// An unholder takes a sent message out of the ledger. It poses as a buffer pool, because returning a buffer is gRPC's only sign that it has finished
+// with it.
 type unholder struct {
 	mem.NopBufferPool
 	conn *callers.Conn

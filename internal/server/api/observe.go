@@ -22,13 +22,13 @@ func (s *server) handleObservers(mux *http.ServeMux) {
 	}
 	mux.Handle("/", s.guard(certs.Caller.MayReadAll, statuspage.Handler(page)))
 	mux.Handle("GET /metrics", s.guard(certs.Caller.MayReadAll, s.metrics.Handler()))
-	// Those that take time extend the write timeout by themselves.
+	// A profile that takes time extends the write timeout by itself.
 	for name, profile := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
 		mux.Handle("GET /debug/pprof/"+name, s.guard(certs.Caller.MayOperate, profile))
 	}
 }
 
-// guard also keeps pages to the budget, since any number of callers may ask for them.
+// guard serves a page only to callers that have the right. It also charges the page to the budget, since any number of callers may ask.
 func (s *server) guard(right func(certs.Caller) *pb.Refusal, next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if _, err := s.require(callContext(r), right); err != nil {

@@ -10,7 +10,8 @@ import (
 	"tenure/internal/server/callers"
 )
 
-// A passage is a session that many goroutines share. To the scheduler they are one caller, however many connections they speak for.
+// A passage is a session that many goroutines share. The etcd gateway sends its calls through passages. To the inbox each passage is one caller,
+// however many connections it speaks for.
 type passage struct {
 	server  *server
 	account *callers.Conn

@@ -29,8 +29,8 @@ func (s *server) handleProbes(mux *http.ServeMux) {
 	})
 }
 
-// onlyProbesForStrangers lets a caller that has no certificate, such as a kubelet, make one probe and nothing else. It is never
-// greeted, so the ledger takes it for a handshake that goes on, and it can cost no more than one.
+// onlyProbesForStrangers lets a caller that has no certificate, such as a kubelet, make one probe and nothing else. The ledger is never told that such
+// a connection's handshake has ended, so the connection stays within the limits on handshakes.
 func (s *server) onlyProbesForStrangers(next http.Handler) http.HandlerFunc {
 	probes := http.NewServeMux()
 	s.handleProbes(probes)

@@ -50,10 +50,11 @@ func (s *server) ask(ctx context.Context, request replica.Request) (*pb.Answer, 
 	return answer, nil
 }
 
-// maxShareWait leaves a call all of its timing.CallTimeout.
+// maxShareWait is how long a unary call waits for room. It is less than timing.LoopGrace, so the call still has all of its timing.CallTimeout.
 const maxShareWait = timing.LoopGrace * 3 / 4
 
-// submitInTurn lets a unary call wait a little for room in its caller's share. It has no credit that could have held it back.
+// submitInTurn lets a unary call wait a little for room in its caller's share. A session's calls are held back by its credit, but a unary call has
+// none.
 func (s *server) submitInTurn(ctx context.Context, from *session, r replica.Request) (refusal *pb.Refusal) {
 	kind, conn := r.Call.Kind(), from.tab.Conn()
 	size := r.Call.SizeVT() + kind.Weight<<10
@@ -82,7 +83,8 @@ func await(ctx context.Context, session *session, wake <-chan struct{}) *pb.Answ
 	}
 }
 
-// isOperatorAction leaves out the pages of keys that follow a retirement, and what another server passes on from etcd's API.
+// isOperatorAction reports whether a call is logged as an operator's change. It leaves out the pages of deleted keys that follow a retirement, and the
+// calls that another server passes on from its etcd gateway.
 func isOperatorAction(c *pb.Call) bool {
 	kind := c.Kind()
 	passedOn := c.GetKeyspace() != nil && c.GetKeyspace().Op != pb.KeyspaceRequest_OPEN_PREFIX
@@ -101,7 +103,7 @@ func unary[T any](ctx context.Context, s *server, call *pb.Call, response func(*
 	return new(T), nil
 }
 
-// empty picks the response that has nothing to tell.
+// empty is given to unary for a call whose response has no fields.
 func empty[T any](*pb.Answer) *T { return nil }
 
 type nodeService struct {

@@ -18,17 +18,17 @@ import (
 )
 
 const (
-	// A delivery ends after this much. With one more answer of the largest size it is within a message.
+	// A delivery takes no more replies once it has this many bytes. Even with one more answer of the largest size, it fits in a message.
 	maxDeliveryBytes = 1 << 20
 	// In memory a small reply is half a dozen objects full of pointers, and the collector allows as much garbage again for those.
 	replyOverhead = 768
-	// The ledger counts replies only until they are taken, so an empty outbox may keep room for only these, which is 10 KB.
+	// An empty outbox keeps room for at most this many replies, which is 10 KB. The ledger does not count that memory.
 	idleOutbox = 128
-	// To write this many takes as long as a few turns. More are worth waking the writers for.
+	// The loop writes up to this many replies itself, which takes as long as a few turns. For more, it is worth waking the writers.
 	fewReplies = 24
-	// Idle sessions are told of a new view this many at a time, with a millisecond or two between: 4,000 in about 25 ms. Told
-	// all at once, they would queue ahead of the answers to calls that were held through the election.
-	// Other news is no hurry, and takes a second or two. A node that sends heartbeats has it with the answer to its next.
+	// Idle sessions are told of an urgent view, such as a new leader, in groups with a millisecond or two between: 4,000 in about 25 ms. If all were
+	// told at once, they would queue ahead of the answers to calls that were held through the election. Other views are not urgent, and take a second
+	// or two to reach everybody. A node that sends heartbeats gets the view with its next answer.
 	urgentViewsAtOnce, viewsAtOnce = 256, 4
 )
 
@@ -44,13 +44,13 @@ type sessionTable struct {
 type session struct {
 	id    uint64
 	tab   callers.Tab
-	wake  func() // Says that there is something to take. It never blocks.
-	write func() // Likewise, but does the taking and the writing itself. It may be nil.
+	wake  func() // It tells the connection that there is something to take, and never blocks.
+	write func() // It is like wake, but takes and writes the replies itself. It may be nil.
 
 	unsent     mailbox.Box[replica.Reply] // Weighed in bytes.
 	overflowed atomic.Pointer[pb.Refusal] // Once it is set the session must end.
 
-	// Since it was last over its share. See backpressure.Policy.ShareWindow.
+	// A session that goes over its caller's share has this narrower window, until that instant. See backpressure.Policy.ShareWindow.
 	window      atomic.Uint32
 	narrowUntil atomic.Int64
 }
@@ -111,7 +111,8 @@ func (all *sessionTable) count() int {
 	return len(all.byID)
 }
 
-// deliver is for the loop. If that has time to spare it writes a few replies itself.
+// deliver puts each reply in its session's outbox, and wakes the session. Only the loop calls it. If the loop has time to spare and the replies are
+// few, it writes them itself.
 func (all *sessionTable) deliver(replies []replica.Reply, spareTime bool) {
 	if len(replies) == 0 {
 		return
@@ -120,7 +121,7 @@ func (all *sessionTable) deliver(replies []replica.Reply, spareTime bool) {
 	defer clear(to)
 	for _, s := range to {
 		if s != nil {
-			s.tab.Conn().Open(pb.Renewals) // Few accounts are in a cache, and in so short a loop their misses overlap.
+			s.tab.Conn().Open(pb.Renewals) // This only prefetches the accounts. Few are in the CPU's cache, and in so short a loop their misses overlap.
 		}
 	}
 	for i, s := range to {
@@ -183,7 +184,7 @@ func (s *session) push(reply replica.Reply) {
 }
 
 func (s *session) add(reply replica.Reply) {
-	if reply.Kind.Is(pb.LargeAnswer) { // It has been read, whether or not it is ever sent.
+	if reply.Kind.Is(pb.LargeAnswer) { // The caller pays for the read, whether or not the answer is ever sent.
 		s.tab.Conn().Spend(time.Duration(reply.Size()) * backpressure.ByteCost)
 	}
 	unsent := s.unsent.Weight()
@@ -200,7 +201,8 @@ func (s *session) add(reply replica.Reply) {
 	if size > host.LargeAnswer {
 		s.tab.Large(size)
 	}
-	s.tab.Add(reply.Kind, -1, size+replyOverhead) // A notice, or a refusal of what never was open, has a kind that weighs nothing.
+	// This closes the call. A notice, or the refusal of a call that was never open, has a kind that weighs nothing.
+	s.tab.Add(reply.Kind, -1, size+replyOverhead)
 	s.unsent.Add(reply, size)
 }
 

@@ -24,8 +24,8 @@ import (
 	"tenure/internal/server/sessions"
 )
 
-// Other nodes' renewals wait while the poller takes in a frame. The largest has room for two million empty
-// calls, a second's work; this is twice what a node may have open. A frame with more ends its connection.
+// maxCallsInFrame bounds how long other nodes' renewals wait while the poller takes in one frame. The largest frame has room for two million empty
+// calls, which is a second's work. This bound is twice what a node may have open, and a frame with more ends its connection.
 const maxCallsInFrame = 1 << 15
 
 // A stream is a node's session, whether gRPC or the poller carries it.
@@ -33,10 +33,10 @@ type stream struct {
 	*server
 	session *session
 	caller  *certs.Caller
-	named   bool // In plain text: it has said which node it is.
+	named   bool // A session in plain text has said which node it is.
 	shown   *pb.View
 	expiry  *time.Timer
-	expired atomic.Bool // A gRPC stream cannot be ended while it is stuck in a send, and still brings calls.
+	expired atomic.Bool // The certificate has expired. A gRPC stream that is stuck in a send cannot be ended, and still brings calls.
 }
 
 // openStream calls expire if the stream outlasts the caller's certificate.
@@ -120,7 +120,7 @@ func (c *stream) Receive(payload []byte) error {
 	return nil
 }
 
-// hasMoreFields counts only at the top.
+// hasMoreFields reports whether a message has more fields than the limit. It does not count those of nested messages.
 func hasMoreFields(message []byte, limit int) bool {
 	ok := len(message) > 2*limit // A field has two bytes at least.
 	for i := 0; ok && i <= limit; i++ {
@@ -141,7 +141,8 @@ func (c *stream) receiveCall(encoded []byte, now mono.Instant) error {
 	c.takeName(call)
 	forwardedFor := call.Certificate
 	refusal := authorize(c.caller, call)
-	if c.caller != nil && c.caller.Role == certs.Server && forwardedFor != nil { // By the gateway of a server that has no state.
+	// A server that has no state forwards its etcd gateway's calls, with their callers' certificates.
+	if c.caller != nil && c.caller.Role == certs.Server && forwardedFor != nil {
 		call.Certificate = forwardedFor
 	}
 	if refusal == nil && bansAServer(call.GetBan()) {
@@ -160,7 +161,7 @@ func (c *stream) receiveCall(encoded []byte, now mono.Instant) error {
 	return nil
 }
 
-// logIfOperators logs a change before it can take effect. Its outcome goes to the session, which may have ended by then.
+// logIfOperators logs an operator's change before it can take effect. It cannot log the outcome, which goes to a session that may have ended by then.
 func (c *stream) logIfOperators(call *pb.Call) {
 	if isOperatorAction(call) && !call.Kind().Is(pb.AboutCluster) && call.Validate() == nil {
 		conn := c.session.tab.Conn()
@@ -169,8 +170,8 @@ func (c *stream) logIfOperators(call *pb.Call) {
 	}
 }
 
-// refuseUnread refuses a call by its caller's role and the number of its request, and finds its id. A node may make nearly
-// any that travels in a session, so it is spared the look.
+// refuseUnread refuses a call without decoding it, if the caller's role may never make that kind of request. It also finds the call's id, for the
+// refusal. It does not look at a node's calls, since a node may make nearly every call that a session carries.
 func (c *stream) refuseUnread(call []byte) (id uint64, refusal *pb.Refusal) {
 	if c.caller == nil || c.caller.Role == certs.Node {
 		return 0, nil
@@ -189,7 +190,7 @@ func (c *stream) refuseUnread(call []byte) (id uint64, refusal *pb.Refusal) {
 	}
 }
 
-// takeName gives a session in plain text the account of the first node that it speaks for. A fleet may share an address.
+// takeName charges a session in plain text to the first node that it speaks for. An address would not do, since a whole fleet may share one.
 func (c *stream) takeName(call *pb.Call) {
 	if c.caller != nil || c.named {
 		return
@@ -214,7 +215,7 @@ func (s *server) openPolled(connection sessions.Connection, proof credentials.Au
 		c := s.openStream(conn, caller, connection.Wake, connection.HangUp)
 		c.session.write = connection.Flush
 		return c, nil
-	case s.host.Banned(conn.Certificate()), conn.Unscoped(): // Its handshake has succeeded, so nothing else would tell it.
+	case s.host.Banned(conn.Certificate()), conn.Unscoped(): // The caller's handshake has succeeded, so only an answer can tell it why it is refused.
 		return &turnedAway{connection: connection, refusal: s.refusedAt(conn, refusal)}, nil
 	}
 	return nil, refusal
@@ -274,7 +275,7 @@ func (c *stream) receiveAll(g grpc.BidiStreamingServer[pb.Calls, pb.Delivery]) e
 	for {
 		err := g.RecvMsg(receiver(c.Receive))
 		if errors.Is(err, io.EOF) {
-			time.Sleep(timing.CallTimeout + timing.LoopGrace) // The caller has said all, and still wants its answers.
+			time.Sleep(timing.CallTimeout + timing.LoopGrace) // The caller has sent its last call, and still wants its answers.
 			return nil
 		} else if err != nil {
 			return err

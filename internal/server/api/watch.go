@@ -66,7 +66,8 @@ func (s leaseService) Watch(r *pb.WatchRequest, stream grpc.ServerStreamingServe
 		return pb.Refuse(pb.Reason_NOT_LEADER, "this server has no state yet").After(policy.RetryHint())
 	}
 	err := hub.Serve(stream.Context(), r, &watchStream{server: s.server, stream: stream, conn: connOf(stream.Context())})
-	if !r.Packed && pb.RefusalOf(err).GetReason() == pb.Reason_REVISION_GONE { // A plain watcher asks no further, so only the leader may say that.
+	// A watcher that is not packed takes this refusal as final, so only the leader may give it.
+	if !r.Packed && pb.RefusalOf(err).GetReason() == pb.Reason_REVISION_GONE {
 		return cmp.Or(s.requireLeader(stream.Context()), err)
 	}
 	return err
@@ -86,14 +87,14 @@ func (w *watchStream) Hold(bytes int) { w.conn.Hold(bytes) }
 func (w *watchStream) Admit() error { return w.server.requireRight(w.stream.Context(), pb.ByAnyone) }
 
 const (
-	// A watcher that keeps a message waiting for this long is taken to be the only one that still needs its bytes.
+	// A watcher that keeps a message waiting for this long is taken to be the only one that still needs the message's bytes.
 	stuckAfter = 500 * time.Millisecond
 	// gRPC takes more messages for a stream while less than this is unsent.
 	grpcQuota = 64 << 10
 )
 
-// Send counts shared bytes against a caller only once it has stopped reading. Otherwise a thousand routers that are sent one page
-// would seem to hold a thousand.
+// Send sends bytes that many watchers share. It counts them against this caller only once the caller has stopped reading. Otherwise a thousand routers
+// that are sent the same page would seem to hold a thousand pages.
 func (w *watchStream) Send(parts [][]byte) error {
 	message := make(mem.BufferSlice, len(parts))
 	for i, part := range parts {

@@ -7,8 +7,8 @@ import (
 	"tenure/internal/core/backpressure"
 )
 
-// callersRound is what all of a caller's connections may have of one round, which is about one large turn. With less, thousands of routers
-// that share a certificate would wait behind another caller's large turn for each of their small ones.
+// callersRound is how much all of a caller's connections together may use in one round, which is about one large turn. If it were less, thousands of
+// routers that share a certificate would wait behind another caller's large turn for each of their small ones.
 const callersRound = 5 * time.Millisecond
 
 type turn struct {
@@ -31,7 +31,7 @@ func newLine() line {
 	return line{callers: backpressure.Fair[any, any]{Quantum: int(callersRound)}, turns: map[any]*backpressure.Fair[any, *turn]{}}
 }
 
-// callerOf takes a connection that names no caller for one by itself.
+// callerOf returns a connection's caller. A connection that names none is a caller of its own.
 func callerOf(connection any) any {
 	if c, ok := connection.(interface{ Caller() uint64 }); ok {
 		return c.Caller()

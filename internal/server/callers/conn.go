@@ -41,16 +41,16 @@ type Conn struct {
 	mu       sync.Mutex
 	held     int
 	open     [pb.Classes]int
-	released bool // It is out of the ledger, and holds nothing whatever it is told.
+	released bool // The connection has left the ledger, and Hold no longer counts anything.
 }
 
-// A handshake lasts until Greet or Trust, and is charged to nobody: a stranger may share its address with a whole fleet.
-// It has a turn from when its caller has spoken until it next reads or writes, so a caller that is slow, or means to be,
-// holds up nobody.
+// A handshake lasts until Greet or Trust. It is charged to nobody, since a stranger may share its address with a whole fleet. Instead, handshakes take
+// turns. One has a turn only from when its caller's bytes arrive until it next reads or writes, so a caller that is slow, even on purpose, holds up
+// nobody.
 type handshake struct {
 	turns         turns
 	hasTurn, over atomic.Bool
-	bytes         atomic.Int64 // TLS keeps them, and would wait for a quarter of a megabyte.
+	bytes         atomic.Int64 // What has been read so far. TLS keeps those bytes, and would wait for up to a quarter of a megabyte.
 }
 
 func (h *handshake) endTurn() {
@@ -125,7 +125,7 @@ func (c *Conn) Greet(caller *certs.Caller) {
 	}
 }
 
-// Claim takes the word of a connection in plain text that it is that node's. Only the first call counts.
+// Claim charges a connection in plain text to the node that it says it is. Only the first call counts.
 func (c *Conn) Claim(node string) { c.name(key{certs.Node, node}) }
 
 // name moves the connection to a caller's account, and takes its open calls along.
@@ -140,13 +140,13 @@ func (c *Conn) name(k key) {
 	}
 }
 
-// Trust takes the connection out of the ledger. It is another server's, and neither waits nor makes way.
+// Trust takes another server's connection out of the ledger. It then never waits for a turn, and is never closed to make room.
 func (c *Conn) Trust() {
 	c.trusted.Store(true)
 	c.release()
 }
 
-// Spend charges the caller, and does not wait. Whoever uses it must see to it that a caller InDebt is served only InTurn.
+// Spend charges the caller, and does not wait. Whoever calls it must make sure that further work for a caller that is InDebt goes through InTurn.
 func (c *Conn) Spend(cost time.Duration) {
 	c.account.Load().time.spend(cost)
 	c.cost.Add(int64(cost))
@@ -155,7 +155,7 @@ func (c *Conn) Spend(cost time.Duration) {
 	}
 }
 
-// Tally has all that is charged for this connection added up there as well. No other goroutine may have used the connection yet.
+// Tally adds every later charge for this connection to the given counter as well. No other goroutine may have used the connection yet.
 func (c *Conn) Tally(nanoseconds *atomic.Int64) { c.tally = nanoseconds }
 
 func (c *Conn) InDebt() bool { return c.account.Load().time.overdrawnFor(c.ledger) > 0 }
@@ -210,8 +210,8 @@ func (c *Conn) spendPrepaid(bytes int) bool {
 	return covered
 }
 
-// Encode does milliseconds of work on an answer, unless ctx ends first. Only one for each core is at it, whoever they are for: the
-// scheduler would queue the leader's pulses behind hundreds.
+// Encode runs work, which may spend milliseconds on encoding an answer, unless ctx ends first. At most one such work runs for each core, over all
+// callers. Otherwise the Go scheduler would queue the leader's pulses behind hundreds of them.
 func (c *Conn) Encode(ctx context.Context, work func()) (done bool) {
 	if !c.ledger.encoders.take(ctx.Done()) {
 		return false

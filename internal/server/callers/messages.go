@@ -39,14 +39,14 @@ func (c *Conn) changeMessages(streams, bytes int) {
 	m.streams += streams
 	m.pending = max(0, m.pending+bytes)
 	if streams < 0 {
-		// What a stream never delivered goes with it. We are not told how much that was, but the rest can have only so much.
+		// A stream that ends drops its unfinished message. gRPC does not say how large that was, but the remaining streams can hold only so much.
 		m.pending = min(m.pending, m.streams*(pb.MaxMessageBytes+StreamWindow))
 	}
 	c.Hold(streams*streamBytes + m.pending - before)
 }
 
-// Connections are read in turn, so hundreds of large requests would all be nearly whole before any was. Once half of the room is in use,
-// each caller therefore sends them one at a time. A place is one connection's right to go on with its own.
+// A place is the right of one of a caller's connections to go on sending a large request. Connections are read in turn, so hundreds of large requests
+// would all be nearly whole before any was finished. Once half of the ledger's room is in use, each caller therefore has one place.
 type place struct {
 	conn  *Conn
 	since time.Time

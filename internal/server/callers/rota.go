@@ -24,7 +24,8 @@ type waiter struct {
 	come  chan struct{}
 }
 
-// take is given what a connection has cost, which it brings up to the clock: none saves up turns. It reports false if it gave up first.
+// take waits for a turn, and reports false if it gave up first. It is given what the connection has cost so far, and raises that to the rota's clock,
+// so that an idle connection cannot save up turns.
 func (r *rota) take(cost *atomic.Int64, giveUp <-chan struct{}) bool {
 	come := r.join(cost)
 	if come == nil {
@@ -51,7 +52,7 @@ func (r *rota) join(cost *atomic.Int64) (come chan struct{}) {
 		return nil
 	}
 	w := waiter{max(cost.Load(), r.clock-1), make(chan struct{})} // One that was idle goes before those that are level with the clock.
-	cost.Store(w.start + int64(backpressure.RequestCost))         // Or a thousand goroutines of one connection would all have one start.
+	cost.Store(w.start + int64(backpressure.RequestCost))         // Otherwise a thousand goroutines of one connection would all have the same start.
 	r.waiting = slices.Insert(r.waiting, sort.Search(len(r.waiting), func(i int) bool { return r.waiting[i].start > w.start }), w)
 	return w.come
 }

@@ -8,13 +8,13 @@ import (
 	"tenure/internal/core/timing"
 )
 
-// A Tab is what one session has of its connection's open calls and held bytes. A gRPC connection outlives its sessions,
-// and must not be left with theirs. It is guarded by the connection's lock.
+// A Tab is one session's part of its connection's open calls and held bytes. A gRPC connection outlives its sessions, and must not go on being charged
+// for them. The connection's lock guards the Tab.
 type Tab struct {
 	conn   *Conn
 	open   [pb.Classes]int // By backpressure.ShareWeight.
 	held   int
-	large  int    // Of held.
+	large  int    // The part of held that is large answers.
 	sent   func() // See Fetched.
 	closed bool
 }
@@ -56,8 +56,8 @@ func (t *Tab) Fetched(bytes int) {
 	}
 }
 
-// Close gives back what the session had. Its open calls go on without it, and count until they must have ended. Otherwise
-// a caller could have any number open by hanging up.
+// Close gives back the bytes that the session held. Its open calls go on without it, and count against the caller until they must have ended.
+// Otherwise a caller could have any number open by hanging up.
 func (t *Tab) Close() {
 	c := t.conn
 	c.mu.Lock()

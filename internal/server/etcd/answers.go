@@ -24,8 +24,8 @@ type answers struct {
 }
 
 // withRoom makes an attempt once there is room for as large an answer as its effort allows.
-func (g *connection) withRoom(ctx context.Context, effort pb.KeyspaceRequest_Effort, attempt func() (*pb.KeyspaceResponse, error)) (*pb.KeyspaceResponse, error) {
-	a, size := &g.answers, int64(keyspace.MaxAnswerBytes)
+func (c *connection) withRoom(ctx context.Context, effort pb.KeyspaceRequest_Effort, attempt func() (*pb.KeyspaceResponse, error)) (*pb.KeyspaceResponse, error) {
+	a, size := &c.answers, int64(keyspace.MaxAnswerBytes)
 	switch effort {
 	case pb.KeyspaceRequest_LIGHT:
 		return attempt()
@@ -37,10 +37,11 @@ func (g *connection) withRoom(ctx context.Context, effort pb.KeyspaceRequest_Eff
 		return nil, status.FromContextError(err).Err()
 	}
 	defer a.room.Release(size)
-	if a.unanswered.Load() > unanswered { // Or each in the line would take its own time to find that out.
+	// Another call found no leader while this one waited. Otherwise each waiting call would take its own time to find that out.
+	if a.unanswered.Load() > unanswered {
 		return nil, rpctypes.ErrGRPCNoLeader
 	}
-	for g.account.Unsent() > answerRoom {
+	for c.account.Unsent() > answerRoom {
 		if err := pause(ctx, retrySoon); err != nil {
 			return nil, err
 		}

@@ -15,41 +15,41 @@ import (
 // version is the one whose API is served, by which clients choose their paths and their features.
 const version = "3.5.0"
 
-func (d *Gateway) members(ctx context.Context) (*pb.KeyspaceMembers, error) {
-	answer, err := d.call(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_MEMBERS})
+func (g *Gateway) members(ctx context.Context) (*pb.KeyspaceMembers, error) {
+	answer, err := g.call(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_MEMBERS})
 	if err == nil {
-		d.upstream.members.Store(answer.Members)
+		g.upstream.members.Store(answer.Members)
 	}
 	return answer.GetMembers(), err
 }
 
 // membersSoon settles for the last list that this server was given, if the leader is slow to give another. Patroni asks
 // every server for one before it demotes its primary, and its watchdog would fire first.
-func (d *Gateway) membersSoon(ctx context.Context, linearizable bool) (*pb.KeyspaceMembers, error) {
-	last := d.upstream.members.Load()
-	if linearizable || last == nil || !d.stay().isIn(last.Configuration) {
-		return d.members(ctx)
+func (g *Gateway) membersSoon(ctx context.Context, linearizable bool) (*pb.KeyspaceMembers, error) {
+	last := g.upstream.members.Load()
+	if linearizable || last == nil || !g.stay().isIn(last.Configuration) {
+		return g.members(ctx)
 	}
 	ctx, cancel := context.WithTimeout(ctx, askNextAfter)
 	defer cancel()
-	members, _ := d.members(ctx)
+	members, _ := g.members(ctx)
 	return cmp.Or(members, last), nil
 }
 
 // MemberList gives no client URL for a server that does not serve this API, or that the leader has not heard from.
-func (d *Gateway) MemberList(ctx context.Context, r *etcd.MemberListRequest) (*etcd.MemberListResponse, error) {
-	members, err := d.membersSoon(ctx, r.Linearizable)
+func (g *Gateway) MemberList(ctx context.Context, r *etcd.MemberListRequest) (*etcd.MemberListResponse, error) {
+	members, err := g.membersSoon(ctx, r.Linearizable)
 	if err != nil {
 		return nil, err
 	}
-	response := &etcd.MemberListResponse{Header: d.latestHeader()}
+	response := &etcd.MemberListResponse{Header: g.latestHeader()}
 	for i, s := range members.Configuration.Servers {
-		member := &etcd.Member{ID: s.Id, Name: s.Name, PeerURLs: []string{d.scheme + s.RaftAddress}, IsLearner: s.Role != pb.Voter}
+		member := &etcd.Member{ID: s.Id, Name: s.Name, PeerURLs: []string{g.scheme + s.RaftAddress}, IsLearner: s.Role != pb.Voter}
 		if host, port, err := net.SplitHostPort(members.Addresses[i]); err == nil {
 			if host == "" { // It listens on every interface.
 				host, _, _ = net.SplitHostPort(s.Address)
 			}
-			member.ClientURLs = []string{d.scheme + net.JoinHostPort(host, port)}
+			member.ClientURLs = []string{g.scheme + net.JoinHostPort(host, port)}
 		}
 		response.Members = append(response.Members, member)
 	}
@@ -57,12 +57,12 @@ func (d *Gateway) MemberList(ctx context.Context, r *etcd.MemberListRequest) (*e
 }
 
 // Status is the leader's, whichever server is asked.
-func (d *Gateway) Status(ctx context.Context, _ *etcd.StatusRequest) (*etcd.StatusResponse, error) {
-	members, err := d.members(ctx)
+func (g *Gateway) Status(ctx context.Context, _ *etcd.StatusRequest) (*etcd.StatusResponse, error) {
+	members, err := g.members(ctx)
 	if err != nil {
 		return nil, err
 	}
-	header, used := d.latestHeader(), max(members.Bytes, 1) // etcdctl divides by it.
+	header, used := g.latestHeader(), max(members.Bytes, 1) // etcdctl divides by it.
 	response := &etcd.StatusResponse{
 		Header: header, Version: version, Leader: members.Leader, RaftTerm: header.RaftTerm,
 		RaftIndex: members.AppliedIndex, RaftAppliedIndex: members.AppliedIndex,
@@ -75,15 +75,15 @@ func (d *Gateway) Status(ctx context.Context, _ *etcd.StatusRequest) (*etcd.Stat
 }
 
 // Alarm only lists, which `etcdctl endpoint health` needs. There is nothing to disarm: puts resume when there is room.
-func (d *Gateway) Alarm(ctx context.Context, r *etcd.AlarmRequest) (*etcd.AlarmResponse, error) {
+func (g *Gateway) Alarm(ctx context.Context, r *etcd.AlarmRequest) (*etcd.AlarmResponse, error) {
 	if r.Action != etcd.AlarmRequest_GET {
 		return nil, unimplemented("an alarm ends by itself when there is room; see `tenure cluster status`")
 	}
-	members, err := d.members(ctx)
+	members, err := g.members(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return &etcd.AlarmResponse{Header: d.latestHeader(), Alarms: alarms(members)}, nil
+	return &etcd.AlarmResponse{Header: g.latestHeader(), Alarms: alarms(members)}, nil
 }
 
 func alarms(members *pb.KeyspaceMembers) []*etcd.AlarmMember {
@@ -94,6 +94,6 @@ func alarms(members *pb.KeyspaceMembers) []*etcd.AlarmMember {
 }
 
 // Authenticate says what etcd does when it has no passwords. Its clients then go on without one.
-func (d *Gateway) Authenticate(context.Context, *etcd.AuthenticateRequest) (*etcd.AuthenticateResponse, error) {
+func (g *Gateway) Authenticate(context.Context, *etcd.AuthenticateRequest) (*etcd.AuthenticateResponse, error) {
 	return nil, rpctypes.ErrGRPCAuthNotEnabled
 }

@@ -17,23 +17,23 @@ import (
 )
 
 const (
-	// connectionCost is that of accepting one, and of starting and ending its goroutines.
+	// connectionCost is the cost of accepting a connection, and of starting and ending its goroutines.
 	connectionCost = 100 * time.Microsecond
 	// turnTime is the most time that is paid for in one turn of the budget.
 	turnTime = 5 * time.Millisecond
 )
 
-// The ledger's charges are for a node's session. By way of gRPC and a goroutine, and with its share of the collector and of
-// every server's storer, a call takes about this many times as long.
+// The ledger's prices are those of a call in a node's session. A call at this port takes about markup times as long, since it goes through gRPC and a
+// goroutine, and makes work for the collector and for every server's store.
 //
-// The port pays all of that beside a whole fleet, and so keeps to the budget's third of the cores. With no nodes it pays none, and may have
-// nearly all. In between it pays in proportion.
+// The port pays the whole markup once the cluster has wholeFleet nodes, and so keeps to the budget's third of the cores. With no nodes it pays no
+// markup, and may use nearly all of the cores. In between, it pays in proportion.
 const markup, wholeFleet = 3, 2000
 
-// GiveWay says how many nodes there are.
-func (d *Gateway) GiveWay(nodes int) { d.nodes.Store(int64(min(nodes, wholeFleet))) }
+// GiveWay tells the gateway how many nodes the cluster has. The more there are, the more of the cores it leaves to them.
+func (g *Gateway) GiveWay(nodes int) { g.nodes.Store(int64(min(nodes, wholeFleet))) }
 
-// A connection is one connection to the port.
+// A connection is what the gateway keeps for each client that is connected to its port.
 //
 // etcd's clients know nothing of credit, each of their calls is a goroutine, and to refuse one costs nearly as much as to serve it.
 // So a connection is held back before that, by not being read, and what it sends waits in its own machine. It is read again once
@@ -41,28 +41,28 @@ func (d *Gateway) GiveWay(nodes int) { d.nodes.Store(int64(min(nodes, wholeFleet
 //   - the server's budget has paid for all that it has cost so far, which bounds the port's part of the cores; and
 //   - its calls so far have found room in the port's share of the replica, which bounds the goroutines.
 //
-// Both go round the connections a call at a time, so one that floods waits behind its own calls.
+// Both serve the connections in turn, one call at a time, so a client that floods waits behind its own calls.
 type connection struct {
-	net.Addr // The caller's. A connection stands in for it, since that is how gRPC tells a call of its connection.
+	net.Addr // The caller's address. A connection poses as that, since the peer's address is all that gRPC tells a call of its connection.
 	access
 	account *callers.Conn
 	gateway *Gateway
 
 	owed    atomic.Int64 // Nanoseconds that the account has been charged, and the budget has not.
-	sent    atomic.Int64 // Likewise, the bytes written.
-	waiting sync.RWMutex // Shared by its calls that wait for room.
+	sent    atomic.Int64 // The bytes that have been written, and that the budget has not been paid for.
+	waiting sync.RWMutex // Each call that is waiting for room holds a read lock.
 	answers answers
-	streams atomic.Int64 // Of watches and keep-alives.
+	streams atomic.Int64 // How many streams of watches and keep-alives are open.
 	leases  carried
 }
 
-func (d *Gateway) newConnection(account *callers.Conn, a access) *connection {
-	g := &connection{Addr: account.RemoteAddr(), access: a, account: account, gateway: d, answers: answers{room: semaphore.NewWeighted(answerRoom)}}
-	g.leases.rest = d.carrying
-	g.leases.look = func() { g.carry(0) }
-	account.Tally(&g.owed)
+func (g *Gateway) newConnection(account *callers.Conn, a access) *connection {
+	c := &connection{Addr: account.RemoteAddr(), access: a, account: account, gateway: g, answers: answers{room: semaphore.NewWeighted(answerRoom)}}
+	c.leases.rest = g.carrying
+	c.leases.look = func() { c.carry(0) }
+	account.Tally(&c.owed)
 	account.Spend(connectionCost)
-	return g
+	return c
 }
 
 func connectionOf(ctx context.Context) *connection {
@@ -70,63 +70,63 @@ func connectionOf(ctx context.Context) *connection {
 	return p.Addr.(*connection)
 }
 
-func (g *connection) calling(ctx context.Context) context.Context {
-	return peer.NewContext(ctx, &peer.Peer{Addr: g, LocalAddr: g.account.LocalAddr()})
+func (c *connection) calling(ctx context.Context) context.Context {
+	return peer.NewContext(ctx, &peer.Peer{Addr: c, LocalAddr: c.account.LocalAddr()})
 }
 
-func (g *connection) owes() bool { return time.Duration(g.owed.Load()) >= backpressure.RequestCost }
+func (c *connection) owes() bool { return time.Duration(c.owed.Load()) >= backpressure.RequestCost }
 
-// pay waits for the budget, if the connection owes as much as a request costs. The budget grants a turn before it has earned the price,
-// and whoever is next waits for that. So a large debt is paid in many turns, or it would be everybody's.
-func (g *connection) pay() (err error) {
-	if !g.owes() {
+// pay waits for the budget, if the connection owes at least what a request costs. The budget grants a turn before it has earned the price, and whoever
+// is next waits until it has. So a large debt is paid in many turns, or every other connection would wait for all of it.
+func (c *connection) pay() (err error) {
+	if !c.owes() {
 		return nil
 	}
-	owed, sent := time.Duration(g.owed.Swap(0)), int(g.sent.Swap(0))
+	owed, sent := time.Duration(c.owed.Swap(0)), int(c.sent.Swap(0))
 	owed = max(0, owed-time.Duration(sent)*backpressure.ByteCost) // The budget adds those itself.
-	owed += owed * (markup - 1) * time.Duration(g.gateway.nodes.Load()) / wholeFleet
+	owed += owed * (markup - 1) * time.Duration(c.gateway.nodes.Load()) / wholeFleet
 	turns := 1 + max(int(owed/turnTime), sent/budget.MaxPortion)
 	each := budget.Cost{Time: owed / time.Duration(turns), Bytes: sent / turns}
-	var who any = g.account
+	var who any = c.account
 	if turns > 1 { // A caller's large debts line up as one, so that its quiet connections do not wait for a round of them.
-		who = g.account.Caller()
+		who = c.account.Caller()
 	}
 	for ; turns > 0 && err == nil; turns-- {
-		err = g.gateway.budget.Wait(g.account.Context(), who, budget.Etcd, each)
+		err = c.gateway.budget.Wait(c.account.Context(), who, budget.Etcd, each)
 	}
 	return err
 }
 
 // awaitTurn returns when the connection may be read.
-func (g *connection) awaitTurn() error {
-	if !g.owes() {
+func (c *connection) awaitTurn() error {
+	if !c.owes() {
 		return nil
 	}
-	g.carry(+1)
-	defer g.carry(-1)
-	if err := g.account.Pay(0); err != nil {
+	c.carry(+1)
+	defer c.carry(-1)
+	if err := c.account.Pay(0); err != nil {
 		return err
 	}
-	g.awaitRoom()
-	return g.pay()
+	c.awaitRoom()
+	return c.pay()
 }
 
 // awaitRoom returns when the connection's calls so far have found room in the replica.
-func (g *connection) awaitRoom() {
-	defer g.gateway.hearing.end(g.gateway.hearing.begin())
-	g.waiting.Lock()
+func (c *connection) awaitRoom() {
+	defer c.gateway.hearing.end(c.gateway.hearing.begin())
+	c.waiting.Lock()
 	//lint:ignore SA2001 It only waits for those that share the lock.
-	g.waiting.Unlock()
+	c.waiting.Unlock()
 }
 
-// carry takes a change in how many wait to read the connection. While any does, it keeps the connection's leases alive.
-func (g *connection) carry(waiters int) {
-	if due := g.leases.leftUnread(waiters); len(due) > 0 {
-		go g.gateway.keepAllAlive(g.calling(g.account.Context()), due)
+// carry is told of a change in how many goroutines wait to read the connection. While any does, the gateway keeps the connection's leases alive.
+func (c *connection) carry(waiters int) {
+	if due := c.leases.leftUnread(waiters); len(due) > 0 {
+		go c.gateway.keepAllAlive(c.calling(c.account.Context()), due)
 	}
 }
 
-// inTurns passes on what a connection has sent.
+// inTurns reads from a client, and returns the bytes only when it is that connection's turn.
 type inTurns struct {
 	io.Reader
 	connection *connection

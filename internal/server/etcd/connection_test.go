@@ -60,7 +60,7 @@ func TestAllConnectionsTogetherKeepToTheBudgetAndAQuietOneWaitsOneRound(t *testi
 			}
 			began, round := time.Now(), (flooders+1)*time.Second/time.Duration(perSecond)
 			if err := connectionOf(calling(t, d)).awaitTurn(); err != nil || time.Since(began) > round || time.Since(d.HeardThrough()) > round {
-				t.Errorf("a newcomer waited %v, and the door is %v behind: %v", time.Since(began), time.Since(d.HeardThrough()), err)
+				t.Errorf("a newcomer waited %v, and the gateway is %v behind: %v", time.Since(began), time.Since(d.HeardThrough()), err)
 			}
 		})
 	}
@@ -80,7 +80,7 @@ func TestAConnectionIsNotReadWhileItsCallWaitsForRoomAndTheLeaderIsTold(t *testi
 	for time.Since(d.HeardThrough()) < 50*time.Millisecond {
 		select {
 		case <-turn:
-			t.Fatal("the guest was read")
+			t.Fatal("the connection was read")
 		case <-time.After(time.Millisecond):
 		}
 	}
@@ -140,7 +140,7 @@ func TestOneConnectionsDebtIsNotEverybodys(t *testing.T) {
 		go func() { paid <- debtor.awaitTurn() }()
 		synctest.Wait()
 		if err := connectionOf(calling(t, d)).awaitTurn(); err != nil || time.Since(began) > 50*time.Millisecond {
-			t.Errorf("another guest waited %v: %v", time.Since(began), err)
+			t.Errorf("another connection waited %v: %v", time.Since(began), err)
 		}
 		if err := <-paid; err != nil || time.Since(began) < 9*time.Second {
 			t.Errorf("the debtor waited %v: %v", time.Since(began), err)
@@ -173,7 +173,7 @@ func TestACallerThatWaitsBehindItselfKeepsItsOwnLeasesAndPutsOffNobodyElses(t *t
 				t.Fatal("the caller's own lease was left to run out")
 			}
 			if behind := time.Since(d.HeardThrough()); behind > 100*time.Millisecond {
-				t.Fatalf("the door says that it is %v behind", behind)
+				t.Fatalf("the gateway says that it is %v behind", behind)
 			}
 		}
 	})

@@ -47,15 +47,15 @@ type page struct {
 
 // window returns the events from a revision on, or none if nothing has happened in a little while. Events never change, so
 // those that this server has stored need no leader's word.
-func (d *Gateway) window(ctx context.Context, from int64) (*pb.KeyspaceResponse, error) {
-	s, wait := d.stay(), askAfter
-	if stored, _ := d.upstream.host.Stored(); stored == nil {
+func (g *Gateway) window(ctx context.Context, from int64) (*pb.KeyspaceResponse, error) {
+	s, wait := g.stay(), askAfter
+	if stored, _ := g.upstream.host.Stored(); stored == nil {
 		wait = askSoon
 	}
 	quiet, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	for quiet.Err() == nil {
-		stored, later := d.upstream.host.Stored()
+		stored, later := g.upstream.host.Stored()
 		if stored != nil && from <= stored.Revision() {
 			return s.note(stored.Events(from)), nil
 		} else if stored == nil && from <= s.revision.Load() {
@@ -66,7 +66,7 @@ func (d *Gateway) window(ctx context.Context, from int64) (*pb.KeyspaceResponse,
 		case <-quiet.Done():
 		}
 	}
-	answer, err := d.call(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_EVENTS, FromRevision: from})
+	answer, err := g.call(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_EVENTS, FromRevision: from})
 	if answer.GetSkipped() > 0 { // It is COMPACTED only to a server that knows of no gaps.
 		return &pb.KeyspaceResponse{Revision: answer.Revision, Skipped: answer.Skipped, Events: answer.Events}, nil
 	}
@@ -75,11 +75,11 @@ func (d *Gateway) window(ctx context.Context, from int64) (*pb.KeyspaceResponse,
 
 // gapAround returns the last revision of a gap, if a watcher can have got its start only from the source of that import, and
 // otherwise 0. We issue a gap's last revision and the one before its first, and a watcher starts from one of those or the next.
-func (d *Gateway) gapAround(ctx context.Context, start, current int64) (last int64, err error) {
+func (g *Gateway) gapAround(ctx context.Context, start, current int64) (last int64, err error) {
 	if start <= firstEvents || start >= current {
 		return 0, nil
 	}
-	before, err := d.window(ctx, start-1)
+	before, err := g.window(ctx, start-1)
 	if before == nil {
 		return 0, err
 	}
@@ -91,8 +91,8 @@ func (d *Gateway) gapAround(ctx context.Context, start, current int64) (last int
 }
 
 // events decodes a page of the window. It may leave out the events of a revision in which no key has the stem.
-func (d *Gateway) events(ctx context.Context, from int64, stem []byte) (page, error) {
-	answer, err := d.window(ctx, from)
+func (g *Gateway) events(ctx context.Context, from int64, stem []byte) (page, error) {
+	answer, err := g.window(ctx, from)
 	if answer.GetFailure() == pb.KeyspaceResponse_COMPACTED {
 		return page{latest: answer.Revision, oldest: answer.OldestRevision}, nil
 	} else if err != nil {

@@ -1,15 +1,15 @@
 // Package etcd serves the part of etcd's v3 API that coordination uses, over gRPC and as etcd's JSON gateway does.
 //
-// It is only a gateway. It checks a call, turns it into a pb.KeyspaceRequest, and gets that to the leader, whose package
-// core/keyspace decides. A server that has no state, such as one that is retired, serves as well by way of another.
+// This package decides nothing about keys or leases. It checks a call, turns it into a pb.KeyspaceRequest, and gets that to the leader, whose package
+// core/keyspace decides. A server that has no state, such as one that is retired, still serves, by passing calls on to another.
 //
-//	port.go  json.go  services.go        how calls come in
-//	connection.go  answers.go  hearing.go     how fast, and what that means for leases
-//	check.go  access.go                  what is refused at once
-//	kv.go  lease.go  cluster.go          the calls, and raise.go for an import
-//	watch.go  feed.go                    watchers, and the one stream of events that they share
+//	port.go  json.go  services.go           how calls come in
+//	connection.go  answers.go  hearing.go   how fast, and what that means for leases
+//	check.go  access.go                     what is refused at once
+//	kv.go  lease.go  cluster.go             the calls, and raise.go for an import
+//	watch.go  feed.go                       watchers, and the one stream of events that they share
 //	gateway.go  session.go  upstream.go     the way to the leader
-//	stay.go                              what ends when the server leaves its cluster, or falls behind it
+//	stay.go                                 what ends when the server leaves its cluster, or falls behind it
 package etcd
 
 import (
@@ -42,7 +42,7 @@ const (
 	patience = 5 * time.Second
 	// A call that found no leader is sent again after this long. One that was refused for load waits as it was told.
 	retrySoon = 20 * time.Millisecond
-	// storingCost is that of a byte of a write, which every server copies to its log, its keys, its window and its store.
+	// storingCost is the cost of one byte of a write, which every server copies to its log, its keys, its window and its store.
 	storingCost = 16 * time.Nanosecond
 )
 
@@ -74,7 +74,7 @@ type Gateway struct {
 	carrying *rate.Limiter // See maxCarried.
 	upstream *upstream
 	scheme   string
-	own      context.Context // Of its own calls.
+	own      context.Context // The context of the gateway's own calls.
 
 	lastStay atomic.Pointer[stay]
 	moving   sync.Mutex
@@ -82,24 +82,24 @@ type Gateway struct {
 
 // Open starts a gateway, whose own calls are charged to that account and end with the context.
 func Open(ctx context.Context, host Host, own *callers.Conn, b *budget.Budget, secure bool) *Gateway {
-	d := &Gateway{budget: b, carrying: rate.NewLimiter(maxCarried, maxCarried), upstream: newUpstream(host), scheme: "http://"}
+	g := &Gateway{budget: b, carrying: rate.NewLimiter(maxCarried, maxCarried), upstream: newUpstream(host), scheme: "http://"}
 	if secure {
-		d.scheme = "https://"
+		g.scheme = "https://"
 	}
-	d.own = d.newConnection(own, access{}).calling(ctx)
-	d.begin(nil)
-	go d.upstream.follow(d.own)
-	return d
+	g.own = g.newConnection(own, access{}).calling(ctx)
+	g.begin(nil)
+	go g.upstream.follow(g.own)
+	return g
 }
 
 // call has the leader carry out a request, with as much effort as that turns out to need. An error is etcd's.
-func (d *Gateway) call(ctx context.Context, req *pb.KeyspaceRequest) (*pb.KeyspaceResponse, error) {
-	account, s := connectionOf(ctx).account, d.stay()
-	account.Hold(2 * len(req.Txn)) // It is there decoded too.
+func (g *Gateway) call(ctx context.Context, req *pb.KeyspaceRequest) (*pb.KeyspaceResponse, error) {
+	account, s := connectionOf(ctx).account, g.stay()
+	account.Hold(2 * len(req.Txn)) // The transaction is in memory twice: encoded and decoded.
 	defer account.Hold(-2 * len(req.Txn))
 	for {
 		account.Spend(backpressure.CostOf(callOf(req).Kind()) + time.Duration(len(req.Txn))*storingCost)
-		response, err := connectionOf(ctx).withRoom(ctx, req.Effort, func() (*pb.KeyspaceResponse, error) { return d.attempt(ctx, s, req) })
+		response, err := connectionOf(ctx).withRoom(ctx, req.Effort, func() (*pb.KeyspaceResponse, error) { return g.attempt(ctx, s, req) })
 		if err != nil {
 			return nil, err
 		}
@@ -111,7 +111,7 @@ func (d *Gateway) call(ctx context.Context, req *pb.KeyspaceRequest) (*pb.Keyspa
 	}
 }
 
-// copyOf is for changing a request that a replica has been given, and may still be reading.
+// copyOf copies a request so that it can be changed. The replica may still be reading the original.
 func copyOf(r *pb.KeyspaceRequest) *pb.KeyspaceRequest {
 	return &pb.KeyspaceRequest{Op: r.Op, Effort: r.Effort, Txn: r.Txn, Lease: r.Lease, Ttl: r.Ttl, FromRevision: r.FromRevision, Scope: r.Scope}
 }
@@ -120,9 +120,10 @@ func callOf(req *pb.KeyspaceRequest) *pb.Call {
 	return &pb.Call{Request: &pb.Call_Keyspace{Keyspace: req}}
 }
 
-// attempt gives a write a place in the session, so that it takes effect once however often it is sent.
-func (d *Gateway) attempt(ctx context.Context, s *stay, req *pb.KeyspaceRequest) (*pb.KeyspaceResponse, error) {
-	if s.cluster == "" { // A spare, which may stay one for ever. The caller does better to try another server.
+// attempt sends a request once at one effort, with repeats until the leader answers. A write is numbered in the gateway's session, so that it takes
+// effect once however often it is sent.
+func (g *Gateway) attempt(ctx context.Context, s *stay, req *pb.KeyspaceRequest) (*pb.KeyspaceResponse, error) {
+	if s.cluster == "" { // The server is a spare, and may stay one for ever. The caller does better to try another.
 		return nil, rpctypes.ErrGRPCNoLeader
 	}
 	deadline := time.Now().Add(patience)
@@ -130,16 +131,16 @@ func (d *Gateway) attempt(ctx context.Context, s *stay, req *pb.KeyspaceRequest)
 		deadline = time.Now().Add(timing.Promise)
 	}
 	if !callOf(req).Kind().Is(pb.Write) {
-		return d.send(ctx, s, req, deadline, rpctypes.ErrGRPCNoLeader)
+		return g.send(ctx, s, req, deadline, rpctypes.ErrGRPCNoLeader)
 	}
 	err := s.session.begin(ctx, req, func() (uint64, error) {
-		opened, err := d.send(ctx, s, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_OPEN_SESSION}, deadline, rpctypes.ErrGRPCNoLeader)
+		opened, err := g.send(ctx, s, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_OPEN_SESSION}, deadline, rpctypes.ErrGRPCNoLeader)
 		return opened.GetSession(), err
 	})
 	if err != nil {
 		return nil, err
 	}
-	response, err := d.send(ctx, s, req, deadline, rpctypes.ErrGRPCTimeout)
+	response, err := g.send(ctx, s, req, deadline, rpctypes.ErrGRPCTimeout)
 	s.session.end(req, response.GetFailure() == pb.KeyspaceResponse_SESSION_GONE)
 	return response, err
 }
@@ -149,13 +150,13 @@ func needsLeader(ctx context.Context) bool {
 	return slices.Contains(metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader)
 }
 
-// send repeats a request until the leader answers it, and returns late after the deadline or the stay.
-func (d *Gateway) send(ctx context.Context, s *stay, req *pb.KeyspaceRequest, deadline time.Time, late error) (*pb.KeyspaceResponse, error) {
+// send repeats a request until the leader answers it. It returns the error late once the deadline has passed or the stay has ended.
+func (g *Gateway) send(ctx context.Context, s *stay, req *pb.KeyspaceRequest, deadline time.Time, late error) (*pb.KeyspaceResponse, error) {
 	asking, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	for time.Now().Before(deadline) && d.stay() == s {
-		answer, wait := d.upstream.ask(asking, callOf(req)), retrySoon
-		if d.stay() != s {
+	for time.Now().Before(deadline) && g.stay() == s {
+		answer, wait := g.upstream.ask(asking, callOf(req)), retrySoon
+		if g.stay() != s {
 			break
 		}
 		switch refusal := answer.GetRefusal(); refusal.GetReason() {
@@ -185,14 +186,14 @@ func pause(ctx context.Context, d time.Duration) error {
 	return nil
 }
 
-func (d *Gateway) header(revision int64) *etcd.ResponseHeader {
-	s := d.lastStay.Load()
-	return &etcd.ResponseHeader{ClusterId: s.id, MemberId: d.upstream.host.View().GetServer(), Revision: revision, RaftTerm: s.term.Load()}
+func (g *Gateway) header(revision int64) *etcd.ResponseHeader {
+	s := g.lastStay.Load()
+	return &etcd.ResponseHeader{ClusterId: s.id, MemberId: g.upstream.host.View().GetServer(), Revision: revision, RaftTerm: s.term.Load()}
 }
 
-// latestHeader is for an answer that has read no key. The leader gives those without waiting for its store.
-func (d *Gateway) latestHeader() *etcd.ResponseHeader {
-	return d.header(d.lastStay.Load().revision.Load())
+// latestHeader is for an answer that has read no key. The leader gives such answers without waiting for its store.
+func (g *Gateway) latestHeader() *etcd.ResponseHeader {
+	return g.header(g.lastStay.Load().revision.Load())
 }
 
 func errorOf(f pb.KeyspaceResponse_Failure) error {
@@ -218,7 +219,7 @@ func errorOf(f pb.KeyspaceResponse_Failure) error {
 	case pb.KeyspaceResponse_NO_SPACE:
 		return rpctypes.ErrGRPCNoSpace
 	case pb.KeyspaceResponse_SESSION_GONE:
-		return rpctypes.ErrGRPCTimeout // Which to etcd's callers means that the write may have taken effect.
+		return rpctypes.ErrGRPCTimeout // To etcd's callers this error means that the write may have taken effect.
 	}
 	return status.Errorf(codes.Internal, "tenure: the leader answered %v", f)
 }

@@ -18,7 +18,7 @@ import (
 //   - behind its own caller's calls, for as long as that caller likes. That must not put off anybody else's failover, so the
 //     gateway keeps the leases of each connection alive while it is not read (carried).
 
-// hearing has the instant at which each wait of the first kind began.
+// hearing records when each wait for the server began, for the waits that are still going on.
 type hearing struct {
 	mu    sync.Mutex
 	waits list.List // The oldest first.
@@ -38,11 +38,11 @@ func (h *hearing) end(wait *list.Element) {
 	h.waits.Remove(wait)
 }
 
-// HeardThrough returns an instant. No keep-alive that came before it is still waiting for this server.
-func (d *Gateway) HeardThrough() time.Time {
-	h := &d.hearing
+// HeardThrough returns an instant such that no keep-alive which arrived before it is still waiting for this server.
+func (g *Gateway) HeardThrough() time.Time {
+	h := &g.hearing
 	if !h.probing.Swap(true) {
-		go d.probe(h.begin())
+		go g.probe(h.begin())
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -52,33 +52,33 @@ func (d *Gateway) HeardThrough() time.Time {
 	return time.Now()
 }
 
-// probe waits for the budget as a caller would that has asked for nothing else.
-func (d *Gateway) probe(wait *list.Element) {
-	_ = d.budget.Wait(d.own, &d.hearing, budget.Etcd, budget.Cost{}) // It fails only when the gateway is closed.
-	d.hearing.end(wait)
-	d.hearing.probing.Store(false)
+// probe measures how long a quiet connection would now wait for the budget.
+func (g *Gateway) probe(wait *list.Element) {
+	_ = g.budget.Wait(g.own, &g.hearing, budget.Etcd, budget.Cost{}) // It fails only when the gateway is closed.
+	g.hearing.end(wait)
+	g.hearing.probing.Store(false)
 }
 
 const (
 	// A connection's leases are looked through each time that it has been left unread for this much longer. The least ttl is 2 s.
 	lookEvery = 200 * time.Millisecond
-	// A lease is forgotten when its connection has been listened to for its ttl without a word of it, or at most for this long.
+	// A lease is forgotten once its connection has been read for a whole ttl with no keep-alive for it, or for this long if that is shorter.
 	longestMemory = time.Minute
-	// So many of a connection's leases are carried whatever others do. The rest share the second figure, in keep-alives a second for the
-	// whole gateway, or a client that kept granting more would have it flood the leader.
+	// Each connection has surelyCarried of its leases kept alive, whatever other connections do. All other leases share maxCarried keep-alives a
+	// second, for the whole gateway. Otherwise a client that kept granting leases would have the gateway flood the leader.
 	surelyCarried, maxCarried = 16, 4096
 )
 
-// carried has the leases that one connection keeps alive.
+// carried has the leases that one client keeps alive on its connection. The gateway keeps them alive itself while it is not reading that connection.
 type carried struct {
-	look func()        // Is called now and then during a long wait.
+	look func()        // It is called now and then during a long wait.
 	rest *rate.Limiter // The gateway's, for leases that are not surely carried.
 
 	mu        sync.Mutex
 	leases    map[int64]*carriedLease
-	pruneAt   int           // The number of those at which to forget old ones.
-	unread    time.Duration // In all.
-	lookedAt  time.Duration // By that count.
+	pruneAt   int           // Old leases are forgotten when there are this many.
+	unread    time.Duration // How long the connection has been left unread, in all.
+	lookedAt  time.Duration // The value of unread when the leases were last looked through.
 	waiters   int
 	countedAt time.Time
 	timer     *time.Timer
@@ -86,8 +86,8 @@ type carried struct {
 
 type carriedLease struct {
 	ttl             time.Duration
-	heardAt, keptAt time.Time     // By its client, and by anybody.
-	unread          time.Duration // The connection's, at heardAt.
+	heardAt, keptAt time.Time     // When its client last kept it alive, and when either the client or the gateway did.
+	unread          time.Duration // The connection's unread time, as it was at heardAt.
 	sure            bool
 }
 
@@ -123,8 +123,8 @@ func (c *carried) prune(now time.Time) {
 	maps.DeleteFunc(c.leases, func(_ int64, l *carriedLease) bool { return c.listened(l, now) > min(l.ttl, longestMemory) })
 }
 
-// leftUnread takes a change in how many wait to read the connection. It returns the leases that have used half of their time,
-// most of it while we were not listening.
+// leftUnread is told of a change in how many goroutines wait to read the connection. It returns the leases that are due a keep-alive: those that have
+// used half of their ttl, and whose connection has been left unread for much of that time.
 func (c *carried) leftUnread(waiters int) (due []int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

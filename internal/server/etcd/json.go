@@ -34,7 +34,7 @@ type JSONReader interface {
 }
 
 // JSON serves each method as JSON, at the paths that etcd's own .proto gives it. It goes through the same handlers as gRPC.
-func (d *Gateway) JSON(reader JSONReader) http.Handler {
+func (g *Gateway) JSON(reader JSONReader) http.Handler {
 	mux := http.NewServeMux()
 	route := func(service *grpc.ServiceDesc, method string, serve func(*exchange)) {
 		for _, path := range pathsOf(service, method) {
@@ -45,24 +45,24 @@ func (d *Gateway) JSON(reader JSONReader) http.Handler {
 	}
 	for _, service := range Services() {
 		for _, method := range service.Methods {
-			route(service, method.MethodName, func(x *exchange) { x.answer(method.Handler(d, x.ctx, x.decodeWhole, nil)) })
+			route(service, method.MethodName, func(x *exchange) { x.answer(method.Handler(g, x.ctx, x.decodeWhole, nil)) })
 		}
 		for _, stream := range service.Streams {
-			route(service, stream.StreamName, func(x *exchange) { x.finish(stream.Handler(d, x)) })
+			route(service, stream.StreamName, func(x *exchange) { x.finish(stream.Handler(g, x)) })
 		}
 	}
 	mux.Handle("GET /version", exchanging(reader, func(x *exchange) {
 		x.write(http.StatusOK, map[string]string{"etcdserver": version, "etcdcluster": version})
 	}))
-	mux.Handle("GET /health", exchanging(reader, d.health))
+	mux.Handle("GET /health", exchanging(reader, g.health))
 	mux.Handle("/", exchanging(reader, func(x *exchange) {
 		x.answer(nil, status.Error(codes.NotFound, "tenure: there is no such call; those of etcd's v3 API are POST /v3/..."))
 	}))
 	return mux
 }
 
-func (d *Gateway) health(x *exchange) {
-	if _, err := d.current(x.ctx); err != nil {
+func (g *Gateway) health(x *exchange) {
+	if _, err := g.current(x.ctx); err != nil {
 		x.write(http.StatusServiceUnavailable, map[string]string{"health": "false", "reason": status.Convert(err).Message()})
 	} else {
 		x.write(http.StatusOK, map[string]string{"health": "true"})

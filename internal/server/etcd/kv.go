@@ -15,8 +15,8 @@ import (
 )
 
 // transact carries out every call about keys. Every read is linearizable, even one that asks for less.
-func (d *Gateway) transact(ctx context.Context, r *etcd.TxnRequest) (*pb.KeyspaceResponse, error) {
-	if err := d.raiseIfAsked(ctx); err != nil {
+func (g *Gateway) transact(ctx context.Context, r *etcd.TxnRequest) (*pb.KeyspaceResponse, error) {
+	if err := g.raiseIfAsked(ctx); err != nil {
 		return nil, err
 	}
 	s := survey{access: connectionOf(ctx).access}
@@ -43,25 +43,25 @@ func (d *Gateway) transact(ctx context.Context, r *etcd.TxnRequest) (*pb.Keyspac
 	if req.Op == pb.KeyspaceRequest_READ && !s.ranges && overGRPC(ctx) { // The price of a request is set for a put, which every server carries out.
 		connectionOf(ctx).owed.Add(-int64(backpressure.RequestCost / 2))
 	}
-	return d.call(ctx, req)
+	return g.call(ctx, req)
 }
 
-func (d *Gateway) Txn(ctx context.Context, r *etcd.TxnRequest) (*etcd.TxnResponse, error) {
-	answer, err := d.transact(ctx, r)
+func (g *Gateway) Txn(ctx context.Context, r *etcd.TxnRequest) (*etcd.TxnResponse, error) {
+	answer, err := g.transact(ctx, r)
 	if err != nil {
 		return nil, err
 	}
-	response := &etcd.TxnResponse{Header: d.header(answer.Revision)}
+	response := &etcd.TxnResponse{Header: g.header(answer.Revision)}
 	return response, fill(ctx, response, answer.Txn)
 }
 
 // single carries out one operation, and fills in its response.
-func (d *Gateway) single(ctx context.Context, op *etcd.RequestOp, response proto.Message, header **etcd.ResponseHeader) error {
-	answer, err := d.transact(ctx, &etcd.TxnRequest{Success: []*etcd.RequestOp{op}})
+func (g *Gateway) single(ctx context.Context, op *etcd.RequestOp, response proto.Message, header **etcd.ResponseHeader) error {
+	answer, err := g.transact(ctx, &etcd.TxnRequest{Success: []*etcd.RequestOp{op}})
 	if err != nil {
 		return err
 	}
-	*header = d.header(answer.Revision)
+	*header = g.header(answer.Revision)
 	return fill(ctx, response, lastField(lastField(answer.Txn))) // The only one of the transaction's responses, and what that wraps.
 }
 
@@ -94,23 +94,23 @@ func fill(ctx context.Context, response proto.Message, encoded []byte) error {
 
 func overGRPC(ctx context.Context) bool { return grpc.ServerTransportStreamFromContext(ctx) != nil }
 
-func (d *Gateway) Range(ctx context.Context, r *etcd.RangeRequest) (*etcd.RangeResponse, error) {
+func (g *Gateway) Range(ctx context.Context, r *etcd.RangeRequest) (*etcd.RangeResponse, error) {
 	response := &etcd.RangeResponse{}
-	return response, d.single(ctx, &etcd.RequestOp{Request: &etcd.RequestOp_RequestRange{RequestRange: r}}, response, &response.Header)
+	return response, g.single(ctx, &etcd.RequestOp{Request: &etcd.RequestOp_RequestRange{RequestRange: r}}, response, &response.Header)
 }
 
-func (d *Gateway) Put(ctx context.Context, r *etcd.PutRequest) (*etcd.PutResponse, error) {
+func (g *Gateway) Put(ctx context.Context, r *etcd.PutRequest) (*etcd.PutResponse, error) {
 	response := &etcd.PutResponse{}
-	return response, d.single(ctx, &etcd.RequestOp{Request: &etcd.RequestOp_RequestPut{RequestPut: r}}, response, &response.Header)
+	return response, g.single(ctx, &etcd.RequestOp{Request: &etcd.RequestOp_RequestPut{RequestPut: r}}, response, &response.Header)
 }
 
-func (d *Gateway) DeleteRange(ctx context.Context, r *etcd.DeleteRangeRequest) (*etcd.DeleteRangeResponse, error) {
+func (g *Gateway) DeleteRange(ctx context.Context, r *etcd.DeleteRangeRequest) (*etcd.DeleteRangeResponse, error) {
 	response := &etcd.DeleteRangeResponse{}
-	return response, d.single(ctx, &etcd.RequestOp{Request: &etcd.RequestOp_RequestDeleteRange{RequestDeleteRange: r}}, response, &response.Header)
+	return response, g.single(ctx, &etcd.RequestOp{Request: &etcd.RequestOp_RequestDeleteRange{RequestDeleteRange: r}}, response, &response.Header)
 }
 
 // current returns a revision that is no lower than any of which a caller had been told when this was called.
-func (d *Gateway) current(ctx context.Context) (int64, error) {
-	answer, err := d.call(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_READ})
+func (g *Gateway) current(ctx context.Context) (int64, error) {
+	answer, err := g.call(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_READ})
 	return answer.GetRevision(), err
 }

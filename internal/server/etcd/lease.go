@@ -26,16 +26,16 @@ const (
 )
 
 // aboutLease makes a call in the caller's scope.
-func (d *Gateway) aboutLease(ctx context.Context, req *pb.KeyspaceRequest) (*pb.KeyspaceResponse, error) {
+func (g *Gateway) aboutLease(ctx context.Context, req *pb.KeyspaceRequest) (*pb.KeyspaceResponse, error) {
 	a := connectionOf(ctx).access
 	if !a.mayLease() {
 		return nil, rpctypes.ErrGRPCPermissionDenied
 	}
 	req.Scope = a.scope
-	return d.call(ctx, req)
+	return g.call(ctx, req)
 }
 
-func (d *Gateway) LeaseGrant(ctx context.Context, r *etcd.LeaseGrantRequest) (*etcd.LeaseGrantResponse, error) {
+func (g *Gateway) LeaseGrant(ctx context.Context, r *etcd.LeaseGrantRequest) (*etcd.LeaseGrantResponse, error) {
 	if r.TTL > pb.MaxKeyspaceTTL {
 		return nil, rpctypes.ErrGRPCLeaseTTLTooLarge
 	}
@@ -43,46 +43,46 @@ func (d *Gateway) LeaseGrant(ctx context.Context, r *etcd.LeaseGrantRequest) (*e
 	if id == 0 {
 		id = 1 + rand.Int64N(math.MaxInt64)
 	}
-	answer, err := d.aboutLease(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_GRANT, Lease: id, Ttl: ttl})
+	answer, err := g.aboutLease(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_GRANT, Lease: id, Ttl: ttl})
 	if err != nil {
 		return nil, err
 	}
 	connectionOf(ctx).leases.heard(id, time.Duration(ttl)*time.Second)
-	return &etcd.LeaseGrantResponse{Header: d.header(answer.Revision), ID: id, TTL: ttl}, nil
+	return &etcd.LeaseGrantResponse{Header: g.header(answer.Revision), ID: id, TTL: ttl}, nil
 }
 
-func (d *Gateway) LeaseRevoke(ctx context.Context, r *etcd.LeaseRevokeRequest) (*etcd.LeaseRevokeResponse, error) {
-	answer, err := d.aboutLease(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_REVOKE, Lease: r.ID})
+func (g *Gateway) LeaseRevoke(ctx context.Context, r *etcd.LeaseRevokeRequest) (*etcd.LeaseRevokeResponse, error) {
+	answer, err := g.aboutLease(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_REVOKE, Lease: r.ID})
 	if err != nil {
 		return nil, err
 	}
 	connectionOf(ctx).leases.ended(r.ID)
-	return &etcd.LeaseRevokeResponse{Header: d.header(answer.Revision)}, nil
+	return &etcd.LeaseRevokeResponse{Header: g.header(answer.Revision)}, nil
 }
 
-func (d *Gateway) LeaseTimeToLive(ctx context.Context, r *etcd.LeaseTimeToLiveRequest) (*etcd.LeaseTimeToLiveResponse, error) {
+func (g *Gateway) LeaseTimeToLive(ctx context.Context, r *etcd.LeaseTimeToLiveRequest) (*etcd.LeaseTimeToLiveResponse, error) {
 	var attached *pb.KeyspaceResponse
-	times, err := d.aboutLease(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_TIME_TO_LIVE, Lease: r.ID})
+	times, err := g.aboutLease(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_TIME_TO_LIVE, Lease: r.ID})
 	if err == nil && r.Keys {
-		attached, err = d.aboutLease(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_LEASE_KEYS, Effort: pb.KeyspaceRequest_MEDIUM, Lease: r.ID})
+		attached, err = g.aboutLease(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_LEASE_KEYS, Effort: pb.KeyspaceRequest_MEDIUM, Lease: r.ID})
 	}
 	switch {
 	case errors.Is(err, rpctypes.ErrGRPCLeaseNotFound):
-		return &etcd.LeaseTimeToLiveResponse{Header: d.latestHeader(), ID: r.ID, TTL: -1}, nil
+		return &etcd.LeaseTimeToLiveResponse{Header: g.latestHeader(), ID: r.ID, TTL: -1}, nil
 	case err != nil:
 		return nil, err
 	}
 	a := connectionOf(ctx).access // An operator may have attached keys that are not the caller's to know of.
 	keys := slices.DeleteFunc(attached.GetKeys(), func(key []byte) bool { return !a.covers(keyspace.Span{Key: key}) })
-	return &etcd.LeaseTimeToLiveResponse{Header: d.latestHeader(), ID: r.ID, TTL: times.Remaining, GrantedTTL: times.Ttl, Keys: keys}, nil
+	return &etcd.LeaseTimeToLiveResponse{Header: g.latestHeader(), ID: r.ID, TTL: times.Remaining, GrantedTTL: times.Ttl, Keys: keys}, nil
 }
 
-func (d *Gateway) LeaseLeases(ctx context.Context, _ *etcd.LeaseLeasesRequest) (*etcd.LeaseLeasesResponse, error) {
-	answer, err := d.aboutLease(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_LEASES, Effort: pb.KeyspaceRequest_MEDIUM})
+func (g *Gateway) LeaseLeases(ctx context.Context, _ *etcd.LeaseLeasesRequest) (*etcd.LeaseLeasesResponse, error) {
+	answer, err := g.aboutLease(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_LEASES, Effort: pb.KeyspaceRequest_MEDIUM})
 	if err != nil {
 		return nil, err
 	}
-	response := &etcd.LeaseLeasesResponse{Header: d.header(answer.Revision)}
+	response := &etcd.LeaseLeasesResponse{Header: g.header(answer.Revision)}
 	for _, id := range answer.Leases {
 		response.Leases = append(response.Leases, &etcd.LeaseStatus{ID: id})
 	}
@@ -90,28 +90,28 @@ func (d *Gateway) LeaseLeases(ctx context.Context, _ *etcd.LeaseLeasesRequest) (
 }
 
 // keepAlive answers with no ttl if there is no such lease.
-func (d *Gateway) keepAlive(ctx context.Context, id int64) (*etcd.LeaseKeepAliveResponse, error) {
-	answer, err := d.keep(ctx, id)
+func (g *Gateway) keepAlive(ctx context.Context, id int64) (*etcd.LeaseKeepAliveResponse, error) {
+	answer, err := g.keep(ctx, id)
 	if err == nil {
 		connectionOf(ctx).leases.heard(id, time.Duration(answer.Ttl)*time.Second)
 	} else if !errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) {
 		return nil, err
 	}
-	return &etcd.LeaseKeepAliveResponse{Header: d.latestHeader(), ID: id, TTL: answer.Ttl}, nil
+	return &etcd.LeaseKeepAliveResponse{Header: g.latestHeader(), ID: id, TTL: answer.Ttl}, nil
 }
 
-func (d *Gateway) keep(ctx context.Context, id int64) (*pb.KeyspaceResponse, error) {
-	defer d.hearing.end(d.hearing.begin())
-	return d.aboutLease(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_KEEP_ALIVE, Lease: id})
+func (g *Gateway) keep(ctx context.Context, id int64) (*pb.KeyspaceResponse, error) {
+	defer g.hearing.end(g.hearing.begin())
+	return g.aboutLease(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_KEEP_ALIVE, Lease: id})
 }
 
 // keepAllAlive stands in for a client whose own keep-alives have yet to be read.
-func (d *Gateway) keepAllAlive(ctx context.Context, ids []int64) {
-	defer d.hearing.end(d.hearing.begin())
+func (g *Gateway) keepAllAlive(ctx context.Context, ids []int64) {
+	defer g.hearing.end(g.hearing.begin())
 	connectionOf(ctx).account.Spend(time.Duration(len(ids)) * backpressure.RequestCost)
 	var all sync.WaitGroup
 	for _, id := range ids {
-		all.Go(func() { _, _ = d.keep(ctx, id) }) // Nobody has been promised anything.
+		all.Go(func() { _, _ = g.keep(ctx, id) }) // Nobody has been promised anything.
 	}
 	all.Wait()
 }
@@ -124,9 +124,9 @@ type keeping struct {
 }
 
 // LeaseKeepAlive answers in the order of the requests.
-func (d *Gateway) LeaseKeepAlive(stream etcd.Lease_LeaseKeepAliveServer) error {
-	s, begun := d.stay(), make(chan *keeping, keepAlivesAtOnce)
-	go d.beginKeepAlives(stream, begun)
+func (g *Gateway) LeaseKeepAlive(stream etcd.Lease_LeaseKeepAliveServer) error {
+	s, begun := g.stay(), make(chan *keeping, keepAlivesAtOnce)
+	go g.beginKeepAlives(stream, begun)
 	for {
 		var k *keeping
 		select {
@@ -142,7 +142,7 @@ func (d *Gateway) LeaseKeepAlive(stream etcd.Lease_LeaseKeepAliveServer) error {
 			return nil
 		case k.err != nil:
 			return k.err
-		case d.stay() != s:
+		case g.stay() != s:
 			return errOutOfDate
 		}
 		if err := stream.Send(k.response); err != nil {
@@ -151,7 +151,7 @@ func (d *Gateway) LeaseKeepAlive(stream etcd.Lease_LeaseKeepAliveServer) error {
 	}
 }
 
-func (d *Gateway) beginKeepAlives(stream etcd.Lease_LeaseKeepAliveServer, begun chan<- *keeping) {
+func (g *Gateway) beginKeepAlives(stream etcd.Lease_LeaseKeepAliveServer, begun chan<- *keeping) {
 	for ctx := stream.Context(); ; {
 		r, err := stream.Recv()
 		k := &keeping{done: make(chan struct{}), err: err}
@@ -166,7 +166,7 @@ func (d *Gateway) beginKeepAlives(stream etcd.Lease_LeaseKeepAliveServer, begun 
 		}
 		go func() {
 			defer close(k.done)
-			k.response, k.err = d.keepAlive(ctx, r.ID)
+			k.response, k.err = g.keepAlive(ctx, r.ID)
 		}()
 	}
 }

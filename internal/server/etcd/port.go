@@ -29,12 +29,12 @@ type Port struct {
 }
 
 // Listen takes connections from a ledger's listener, until that is closed. The configuration is nil for plain text.
-func (d *Gateway) Listen(l net.Listener, config *tls.Config, refuse func(certs.Caller) *pb.Refusal) *Port {
+func (g *Gateway) Listen(l net.Listener, config *tls.Config, refuse func(certs.Caller) *pb.Refusal) *Port {
 	if config != nil {
 		config.NextProtos = []string{"http/1.1", "h2"} // A client that offers both is not gRPC's.
 	}
 	grpc, http := newHandoff(l), newHandoff(l)
-	p := &Port{GRPC: grpc, HTTP: http, tls: config, refuse: refuse, gateway: d}
+	p := &Port{GRPC: grpc, HTTP: http, tls: config, refuse: refuse, gateway: g}
 	go func() {
 		for {
 			conn, err := l.Accept()
@@ -63,11 +63,11 @@ func (p *Port) sort(account *callers.Conn, grpc, http *handoff) {
 		account.Close()
 		return
 	}
-	g, whole := p.gateway.newConnection(account, accessFor(caller)), io.MultiReader(bytes.NewReader(first), conn)
-	if string(first) == http2Begins { // gRPC must have no buffer of its own. It then reads a frame at a time.
-		grpc.give(pacedConn{conn, g, inTurns{account.SpeakGRPC(bufio.NewReader(whole)), g}})
+	c, whole := p.gateway.newConnection(account, accessFor(caller)), io.MultiReader(bytes.NewReader(first), conn)
+	if string(first) == http2Begins { // The buffer is below the turns, and gRPC has none of its own, so each frame waits for a turn.
+		grpc.give(pacedConn{conn, c, inTurns{account.SpeakGRPC(bufio.NewReader(whole)), c}})
 	} else {
-		http.give(pacedConn{conn, g, inTurns{whole, g}})
+		http.give(pacedConn{conn, c, inTurns{whole, c}})
 	}
 }
 
@@ -95,7 +95,7 @@ func (p *Port) greet(account *callers.Conn) (net.Conn, *certs.Caller, error) {
 	return conn, &caller, nil
 }
 
-// A pacedConn is read in its connection's turns, from the bytes that told what the caller speaks.
+// A pacedConn is read only in its connection's turns. It starts with the bytes that were read to tell gRPC from JSON.
 type pacedConn struct {
 	net.Conn
 	connection *connection
@@ -105,7 +105,7 @@ type pacedConn struct {
 func (c pacedConn) Read(b []byte) (int, error) { return c.reader.Read(b) }
 func (c pacedConn) RemoteAddr() net.Addr       { return c.connection }
 
-// Write closes a connection whose caller has gone. gRPC would first serve all that it had sent.
+// Write closes the connection if the caller has gone. Otherwise gRPC would first serve every call that the caller had sent.
 func (c pacedConn) Write(b []byte) (int, error) {
 	c.connection.sent.Add(int64(len(b)))
 	n, err := c.Conn.Write(b)

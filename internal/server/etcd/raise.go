@@ -18,7 +18,7 @@ import (
 
 // raiseIfAsked obeys pb.LeastRevisionHeader. Anybody who may write may ask, since a gap in the revisions harms nobody.
 // But a restore counts on from the wall clock, so the revision must never get ahead of that.
-func (d *Gateway) raiseIfAsked(ctx context.Context) error {
+func (g *Gateway) raiseIfAsked(ctx context.Context) error {
 	asked := metadata.ValueFromIncomingContext(ctx, pb.LeastRevisionHeader)
 	if len(asked) == 0 {
 		return nil
@@ -32,6 +32,6 @@ func (d *Gateway) raiseIfAsked(ctx context.Context) error {
 	case err != nil, least > time.Now().UnixMicro():
 		return status.Error(codes.InvalidArgument, "tenure: the revision can be raised only to a number below the wall clock in microseconds")
 	}
-	_, err = d.call(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_RAISE, FromRevision: least, Txn: prefix})
+	_, err = g.call(ctx, &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_RAISE, FromRevision: least, Txn: prefix})
 	return err
 }

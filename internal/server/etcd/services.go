@@ -50,12 +50,12 @@ func only(service grpc.ServiceDesc, otherwise string, served ...string) *grpc.Se
 // paced refuses a stream too many, and has each message of one wait for its turn. A single read of a connection can bring thousands.
 func paced(serve grpc.StreamHandler) grpc.StreamHandler {
 	return func(gateway any, stream grpc.ServerStream) error {
-		g := connectionOf(stream.Context())
-		defer g.streams.Add(-1)
-		if g.streams.Add(1) > maxStreams {
+		c := connectionOf(stream.Context())
+		defer c.streams.Add(-1)
+		if c.streams.Add(1) > maxStreams {
 			return status.Errorf(codes.ResourceExhausted, "tenure: the connection has %d streams; put several watches on one, or use another connection", maxStreams)
 		}
-		return serve(gateway, pacedStream{stream, g})
+		return serve(gateway, pacedStream{stream, c})
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 	pb "tenure/api/tenure/v1"
 )
 
-// While anybody watches, the feed is held against the leader's revision this often.
+// While anybody watches, the feed is compared with the leader's revision this often.
 const verifyEvery = time.Second
 
 // etcd's clients try another server after Unavailable, unless that says "no leader".
@@ -34,48 +34,48 @@ type stay struct {
 	revision atomic.Int64
 }
 
-// stay returns the present one, and ends the one before.
-func (d *Gateway) stay() *stay {
-	if s := d.lastStay.Load(); s.isIn(d.upstream.host.View().GetConfiguration()) {
+// stay returns the present stay. If the server has changed cluster or epoch, it first ends the old stay and begins another.
+func (g *Gateway) stay() *stay {
+	if s := g.lastStay.Load(); s.isIn(g.upstream.host.View().GetConfiguration()) {
 		return s
 	}
-	d.moving.Lock()
-	defer d.moving.Unlock()
-	if s, config := d.lastStay.Load(), d.upstream.host.View().GetConfiguration(); !s.isIn(config) {
+	g.moving.Lock()
+	defer g.moving.Unlock()
+	if s, config := g.lastStay.Load(), g.upstream.host.View().GetConfiguration(); !s.isIn(config) {
 		s.end()
-		d.begin(config)
+		g.begin(config)
 	}
-	return d.lastStay.Load()
+	return g.lastStay.Load()
 }
 
 func (s *stay) isIn(config *pb.Configuration) bool {
 	return s.cluster == config.GetClusterId() && s.epoch == config.GetEpoch()
 }
 
-func (d *Gateway) begin(config *pb.Configuration) {
+func (g *Gateway) begin(config *pb.Configuration) {
 	id := fnv.New64a()
 	id.Write([]byte(config.GetClusterId()))
-	ctx, end := context.WithCancel(d.own)
+	ctx, end := context.WithCancel(g.own)
 	s := &stay{cluster: config.GetClusterId(), epoch: config.GetEpoch(), id: id.Sum64(), over: ctx.Done(), end: end, session: newSession(), feed: newFeed()}
-	d.lastStay.Store(s)
-	go s.feed.run(ctx, d.events)
-	go d.verify(ctx, s)
+	g.lastStay.Store(s)
+	go s.feed.run(ctx, g.events)
+	go g.verify(ctx, s)
 }
 
 // verify ends the watches whenever the feed cannot be shown to have what the leader had a while ago. A watcher takes
 // silence for no change, and Patroni reads nothing but its watch.
-func (d *Gateway) verify(ctx context.Context, s *stay) {
-	for pause(ctx, verifyEvery) == nil && d.stay() == s {
-		if s.feed.watched() && !d.catchesUp(ctx, s.feed) {
+func (g *Gateway) verify(ctx context.Context, s *stay) {
+	for pause(ctx, verifyEvery) == nil && g.stay() == s {
+		if s.feed.watched() && !g.catchesUp(ctx, s.feed) {
 			s.feed.giveUp()
 		}
 	}
 }
 
-func (d *Gateway) catchesUp(ctx context.Context, f *feed) bool {
+func (g *Gateway) catchesUp(ctx context.Context, f *feed) bool {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	current, err := d.current(ctx)
+	current, err := g.current(ctx)
 	for err == nil && f.lacks(current) {
 		err = pause(ctx, retrySoon)
 	}

@@ -54,10 +54,10 @@ type watcher struct {
 }
 
 // Watch goes on after the caller has said all, for as long as it has a watcher.
-func (d *Gateway) Watch(stream etcd.Watch_WatchServer) error {
+func (g *Gateway) Watch(stream etcd.Watch_WatchServer) error {
 	ctx := stream.Context()
-	s := &watchStream{Gateway: d, Watch_WatchServer: stream, ctx: ctx, connection: connectionOf(ctx), watchers: map[int64]*watcher{}, due: mailbox.New[int64]()}
-	s.began = d.stay()
+	s := &watchStream{Gateway: g, Watch_WatchServer: stream, ctx: ctx, connection: connectionOf(ctx), watchers: map[int64]*watcher{}, due: mailbox.New[int64]()}
+	s.began = g.stay()
 	s.feed = s.began.feed
 	outOfDate := s.feed.failure()
 	defer s.close()

@@ -8,7 +8,7 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// knownBans are the newest that a server has applied or been told of. They travel with gossip as well as in the log, because a
+// knownBans has the newest list of bans that a server has applied or been told of. The list travels with gossip as well as in the log, because a
 // server that is catching up, or has no state yet, still relays its callers' calls. It is safe for concurrent use.
 type knownBans struct {
 	mu      sync.RWMutex
@@ -24,7 +24,7 @@ func (k *knownBans) covers(c *pb.Certificate) bool {
 	return k.list.Covers(c)
 }
 
-// learn reports whether another server's list is news.
+// learn adopts another server's list if it is newer, and reports whether it did.
 func (k *knownBans) learn(cluster string, list bans.List) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -35,8 +35,8 @@ func (k *knownBans) learn(cluster string, list bans.List) bool {
 	return true
 }
 
-// apply is learn, for the list in this server's own state, which has reached a revision. A server that becomes a spare keeps
-// its list until it is in another cluster.
+// apply adopts the list in this server's own state, which has reached the given revision, and reports whether that changed anything. A server that
+// becomes a spare keeps its list until it joins another cluster.
 func (k *knownBans) apply(cluster string, list bans.List, revision uint64) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -62,7 +62,7 @@ func (k *knownBans) hear(e *wire.Envelope) *wire.Bans {
 	return e.Bans
 }
 
-// tell adds to an envelope of gossip.
+// tell puts the revision of our list in outgoing gossip. It adds the list itself if the receiver last named an older one.
 func (k *knownBans) tell(e *wire.Envelope) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -76,8 +76,8 @@ func (k *knownBans) tell(e *wire.Envelope) {
 // EnforceBans puts another server's list in force, if it is news.
 func (s *Server) EnforceBans(cluster string, list bans.List) { s.expelIf(s.bans.learn(cluster, list)) }
 
-// expelIf closes the connections that a new list bans. None slips through: each shows the ledger its certificate before
-// that is checked against the list, and the list changes before the ledger is searched.
+// expelIf closes the connections that the list bans, if the list has changed. No connection can slip through. Each gives the ledger its certificate
+// before that is checked against the list, and the list changes before the ledger is searched.
 func (s *Server) expelIf(changed bool) {
 	if changed {
 		go s.Callers.Expel(s.bans.covers)

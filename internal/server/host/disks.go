@@ -25,14 +25,14 @@ import (
 const choreEvery = time.Second
 
 const (
-	fetchBytes    = 2 << 20               // Read from the log at a time, for a follower that is behind.
-	reportBytes   = 256 << 10             // Of answers read from the store, in one event.
-	reportEvery   = 50 * time.Millisecond // Or a long run of cold reads, or of writes, would look like a stalled disk.
-	reportUpdates = 4                     // Are written together. A store that is behind waits in proportion to what it is given.
+	fetchBytes    = 2 << 20               // How much of the log is read at a time, for a follower that is behind.
+	reportBytes   = 256 << 10             // The answers that are read from the store go to the loop in events of about this size.
+	reportEvery   = 50 * time.Millisecond // Workers report this often, or a long run of reads or writes would look like a stalled disk.
+	reportUpdates = 4                     // At most this many updates are written together, since a store that is behind waits in proportion to what it is given.
 	queryWorkers  = 8                     // Enough reads at once to hide a disk's latency.
 
-	// A page of a list ends after pageTime, in which a sound server reads several of the largest. Lists have workers of their own, so no other
-	// read waits for one, and they cannot take every core. All 32 that can be open are answered in under half a second.
+	// A page of a list ends after pageTime, in which a healthy server reads several of the largest pages. Lists have workers of their own, so no other
+	// read waits behind a list, and lists cannot take every core. All 32 lists that can be open are answered in under half a second.
 	pageTime    = 5 * time.Millisecond
 	listWorkers = 2
 )
@@ -98,13 +98,14 @@ func (h *host) probeLog() error {
 	return h.log.Probe()
 }
 
-// saving has the replica time what the disk does.
+// saving tells the replica that a write has begun, and done tells it that the write has ended. The replica uses them to notice a slow or hung disk.
 func (h *host) saving(what latency.Save) (done func()) {
 	h.post(func(r *replica.Replica, now mono.Instant) { r.Saving(now, what) })
 	return func() { h.post(func(r *replica.Replica, now mono.Instant) { r.Saved(now, what) }) }
 }
 
-// writeLog is the group commit: all that came during one sync shares the next.
+// writeLog is the group commit: all the appends that arrived during one sync share the next. The replica hears that they are stored only after the
+// sync, and after the sync marker has been told of it.
 func (h *host) writeLog(appends []replica.Append) error {
 	h.logWritten.Store(true)
 	began := time.Now()
@@ -121,7 +122,7 @@ func (h *host) writeLog(appends []replica.Append) error {
 	return nil
 }
 
-// passOn gives what has been applied to the store and to the watchers. It is committed, so they need not wait for the store.
+// passOn gives applied updates to the store and to the watchers. The updates are committed, so the watchers need not wait for the store.
 func (h *host) passOn(updates []*state.Update) {
 	h.updates.Put(updates...)
 	for _, u := range updates {
@@ -129,7 +130,8 @@ func (h *host) passOn(updates []*state.Update) {
 	}
 }
 
-// writeState reports as it goes. A burst that was written in one piece could not be told from a disk that has stalled.
+// writeState writes updates to the store a few at a time, and reports each batch to the replica. If a burst were written in one piece, the replica
+// could not tell that from a stalled disk.
 func (h *host) writeState(storer *state.Storer, updates []*state.Update) error {
 	for len(updates) > 0 {
 		written, err := h.writeSome(storer, updates[:min(len(updates), reportUpdates)], reportEvery)
@@ -209,8 +211,8 @@ func (h *host) startQueries(queries []replica.Query) {
 	}
 }
 
-// query reports as it goes. A call is weighed before its answer's size is known, so the open ones could
-// be gigabytes; this way no more are read than maxEvents can hold.
+// query answers reads from the store, and reports them to the loop in small batches. A call is admitted before the size of its answer is known, so the
+// answers to all open calls could take gigabytes. This way a worker stops reading once maxEvents batches are waiting.
 func (h *host) query(queries []replica.Query) error {
 	for len(queries) > 0 {
 		var answers []*pb.Answer
@@ -234,9 +236,10 @@ func (h *host) query(queries []replica.Query) error {
 	return nil
 }
 
-// read does not fetch a large value that spareLink would only turn away. A relay cannot charge its caller for that, so one caller could
-// keep hundreds queued through each follower, and the store would be taken to have stalled. Nor does it fetch one for a unary
-// caller that is behind with others. Hundreds of its reads are let in before the size of any is known, and all would be sent late.
+// read answers one query. It refuses a large value without fetching it in two cases. The first is a relayed read whose answer spareLink would only
+// turn away: a relay cannot charge its caller for the fetch, so one caller could keep hundreds queued through each follower, and the store would seem
+// to have stalled. The second is a unary caller that already has many answers unsent: hundreds of its reads are admitted before the size of any is
+// known, and all would be sent late.
 func (h *host) read(q replica.Query) (*pb.Answer, error) {
 	var unary *callers.Tab
 	if q.Unary != 0 {
@@ -268,7 +271,7 @@ func (h *host) read(q replica.Query) (*pb.Answer, error) {
 	return answer, err
 }
 
-// noRoomFor returns the refusal that a relayed or unary read of one value would get, if that were large.
+// noRoomFor returns the refusal that a relayed or unary read of one value would get if the value were large, or nil if there is room.
 func (h *host) noRoomFor(q replica.Query, unary *callers.Tab) *pb.Refusal {
 	switch {
 	case q.Call.GetGetMeta() == nil:
@@ -282,6 +285,7 @@ func (h *host) noRoomFor(q replica.Query, unary *callers.Tab) *pb.Refusal {
 	return h.noRoomAtRelay(q)
 }
 
+// fetch reads entries from the log for a follower that is behind.
 func (h *host) fetch(from uint64) {
 	entries, err := h.log.Read(from, fetchBytes)
 	if err != nil && !errors.Is(err, raftlog.ErrTrimmed) {
@@ -291,8 +295,8 @@ func (h *host) fetch(from uint64) {
 	h.post(func(r *replica.Replica, _ mono.Instant) { r.Fetched(from, entries) })
 }
 
-// tidy trims the log, and deletes data that was set aside once this server votes in a cluster that holds it. It does so
-// sooner if the log is growing fast: a second of large values would fill a small disk.
+// tidy trims the log. Once this server votes in a cluster that holds all of the data that it had set aside, tidy deletes that too. It runs more often
+// while the log is growing fast, since a second of large values would fill a small disk.
 func (h *host) tidy() {
 	tidiedAt, left := time.Now(), h.log.Size()
 	h.while(func() bool { return h.await(h.tidyDue) }, "tidy the directory", func() error {
@@ -314,7 +318,7 @@ func (h *host) surveyAsides() {
 	}
 }
 
-// list reads pages from the store, and pays for each from the budget. It waits only so long for that, or the store would be taken to have stalled.
+// list reads pages from the store, and pays for each from the budget. It waits only briefly for the budget, or the store would seem to have stalled.
 func (h *host) list(queries []replica.Query) error {
 	for i := range queries {
 		began := time.Now()

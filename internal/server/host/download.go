@@ -13,7 +13,8 @@ import (
 	"tenure/internal/storage/store"
 )
 
-// A download is a snapshot on its way, or with no fetcher the deletion of one. Nothing else may touch its directory meanwhile.
+// A download is a snapshot that is being fetched. A download with no fetcher stands for the deletion of an abandoned one. Nothing else may touch the
+// download's directory while there is either.
 type download struct {
 	fetcher *snapshot.Fetcher
 	sources []*pb.Server
@@ -27,7 +28,7 @@ func (d *download) progress() *pb.Download {
 	return d.fetcher.Progress()
 }
 
-// order starts a download. One that is under way goes on, unless none of its sources is fit any more.
+// order starts a download. If one is under way already it goes on, unless the order names none of its sources, in which case it is cancelled.
 func (h *host) order(order *replica.SnapshotOrder) {
 	if d := h.download; d != nil {
 		if !slices.ContainsFunc(order.Sources, func(s *pb.Server) bool { return sourceAt(d.sources, s.RaftAddress).GetId() == s.Id }) {
@@ -56,8 +57,8 @@ func (h *host) order(order *replica.SnapshotOrder) {
 
 func (h *host) endDownload() { h.post(func(*replica.Replica, mono.Instant) { h.download = nil }) }
 
-// dropDownload is for a server that has caught up. What has arrived of a snapshot outlasts a restart, so that it can be resumed, and
-// would otherwise stay until the next one was needed.
+// dropDownload cancels and deletes any download, once the server has caught up. A partial snapshot outlasts a restart so that it can be resumed, and
+// would otherwise take up space until the next snapshot was needed.
 func (h *host) dropDownload() {
 	switch {
 	case h.download != nil:
@@ -74,7 +75,8 @@ func (h *host) dropDownload() {
 	}
 }
 
-// offer ends the replica in favour of a snapshot, if it is still wanted, and otherwise deletes that.
+// offer asks the replica whether it still wants a snapshot that has arrived. If it does, the replica ends so that the snapshot can be installed.
+// Otherwise the snapshot is deleted.
 func (h *host) offer(staged string) {
 	head, err := store.Inspect(h.disk, staged)
 	wanted := make(chan bool, 1)

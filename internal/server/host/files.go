@@ -7,12 +7,12 @@ import (
 )
 
 const (
-	// What all callers together may make a server hold: their connections, the messages that they have begun, and the
-	// answers that they have not taken. It is enough for 5,000 connections of gRPC.
+	// maxHeldBytes is what all callers together may make a server hold: their connections, the messages that they have begun, and the answers that
+	// they have not taken. It is enough for 5,000 connections of gRPC.
 	maxHeldBytes = 384 << 20
 
-	// Callers may not have the open files that the disks and the other servers need: 1,024 for HTTP, 256 for strangers at
-	// the Raft port, 512 for the state and 74 for the log. That leaves 182 for links, snapshots and files that are being written.
+	// reservedFiles are kept from callers' connections, for the disks and the other servers: 1,024 for HTTP, 256 for strangers at the Raft port, 512
+	// for the state and 74 for the log. That leaves 182 for links, snapshots and files that are being written.
 	reservedFiles = 2048
 
 	// A process that may open ampleFiles lets its state have ampleStateFiles, so that a cold read seldom has to open one.

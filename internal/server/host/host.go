@@ -56,33 +56,33 @@ type host struct {
 	download   *download
 	unreported tally
 
-	downloadDropped bool // Nothing has been downloaded since its directory was deleted.
+	downloadDropped bool // The download's directory has been deleted, and nothing has been downloaded since.
 
 	short    atomic.Bool // The disk has no room for puts.
 	littered atomic.Bool // Metadata may have been deleted or overwritten since the state was last compacted.
 
-	lastRoom atomic.Pointer[int64] // Nil if the disk will not say.
+	lastRoom atomic.Pointer[int64] // What room last returned. It is nil if the disk does not report its size.
 	patience hosting.Patience      // Only trim uses it.
 
 	digesting   atomic.Bool
 	refetchFrom atomic.Uint64 // The least index of the state that is being fetched in place of a damaged one, or 0.
 
-	// The disk is looked after every so many ticks, and so less often while the replica dozes.
+	// The loop rings these bells every few ticks, so the disk's chores run less often while the replica dozes.
 	roomDue, tidyDue mailbox.Bell
 	dozing           atomic.Bool
 	woken            mailbox.Bell
 	tickDue          atomic.Bool
-	logWritten       atomic.Bool // Since it was last due to be probed.
+	logWritten       atomic.Bool // The log has been written since probeLog last ran.
 
 	workload      workload
 	ticks         int
 	workedAt      mono.Instant
 	stoppingSince mono.Instant
 	publishedAt   mono.Instant
-	shardsChanged int // Since the last intake.
+	shardsChanged int // How many shards have changed since calls were last taken from the inbox.
 }
 
-// An ending is why a replica ended: at most one of these, or none if the server is stopping.
+// An ending says why a replica ended. At most one field is set, and none is if the server is stopping.
 type ending struct {
 	snapshot string // A directory to install.
 	founding *pb.Configuration
@@ -115,7 +115,7 @@ func (s *Server) nextHost() (*host, error) {
 	if last := s.host.Load(); last != nil {
 		image.Trust = last.replica.Trust()
 	}
-	if err := s.dir.Testify(); err != nil { // A snapshot is acknowledged without another write.
+	if err := s.dir.Testify(); err != nil { // The replica may acknowledge a snapshot without writing to its log, so the sync marker must hear of it now.
 		return nil, err
 	}
 	h.ctx, h.end = context.WithCancel(context.Background())
@@ -129,6 +129,7 @@ func (s *Server) nextHost() (*host, error) {
 	return h, nil
 }
 
+// load reads what a replica starts from, and times one sync of the log.
 func (h *host) load() (image replica.Disk, err error) {
 	image.Identity = h.dir.Identity()
 	if h.store == nil {
@@ -152,7 +153,7 @@ func (h *host) load() (image replica.Disk, err error) {
 	return image, err
 }
 
-// settle does to the directory what an ending calls for.
+// settle changes the data directory as a replica's ending requires, before the next replica starts. An error stops the server.
 func (s *Server) settle(e *ending) error {
 	switch {
 	case corrupt(e.fault):
@@ -190,12 +191,15 @@ func corrupt(err error) bool {
 	return errors.Is(err, disk.ErrCorrupt) || errors.Is(err, state.ErrCorrupt)
 }
 
+// finish ends the replica after this turn. The first reason that it is given stands.
 func (h *host) finish(e *ending) {
 	if h.ending == nil {
 		h.ending = e
 	}
 }
 
+// receive takes an envelope from another server. Relayed calls and replies queue in the inbox with the callers' own, and all else goes straight to the
+// loop.
 func (h *host) receive(e *wire.Envelope, idle bool) {
 	if e.Gossip != nil {
 		h.hearOfBans(e)
@@ -208,8 +212,9 @@ func (h *host) receive(e *wire.Envelope, idle bool) {
 	}
 }
 
-// seekOriginal asks who is at our address, for as long as nobody confirms our disk. An image of a running server's volume passes for its own
-// disk anywhere. But the others answer it at that server's address, so it would never hear their verdict.
+// seekOriginal asks which server answers at our own address, for as long as no other server has confirmed our disk. A server that starts on an image
+// of a running server's volume cannot tell that from its own disk. The other servers can, but they send their verdict to the original's address, so
+// the copy would never hear it.
 func (h *host) seekOriginal() {
 	for {
 		select {
@@ -232,9 +237,10 @@ func (h *host) fail(doing string, err error) {
 	h.post(func(*replica.Replica, mono.Instant) { h.finish(&ending{fault: fmt.Errorf("%s: %w", doing, err)}) })
 }
 
+// carryOut does what the replica has decided. It waits for no disk and no network: slow work is queued for the workers.
 func (h *host) carryOut(out replica.Effects) {
-	// This is asked after the replica has taken its input. If the image is taken later still, these effects are what the machine
-	// went on to carry out the first time, and can only be repeated.
+	// This check comes after the replica has taken its input. If an image is taken after the check, the resumed machine only repeats effects that the
+	// original went on to carry out.
 	if h.resumed() {
 		h.ending = &ending{fault: errResumed}
 		return // As in a crash, callers lose their connections.
@@ -246,7 +252,7 @@ func (h *host) carryOut(out replica.Effects) {
 		}
 	}
 	if len(out.Notes) > 0 {
-		h.publish() // Whatever is worth a line is worth showing at once, and the links greet by it.
+		h.publish() // A change that is worth logging should show in the status at once. The links also greet other servers with that status.
 	}
 	transmit := h.links.Write
 	if h.workload.busy() {
@@ -283,7 +289,7 @@ func (h *host) carryOut(out replica.Effects) {
 		h.ending = &ending{fault: out.Halt}
 	}
 	if out.End != nil {
-		h.ending = &ending{End: out.End} // It outranks any other.
+		h.ending = &ending{End: out.End} // This ending replaces any other: a disk that has been condemned must not keep its id.
 	}
 	h.front.Deliver(out.Replies, !h.workload.busy())
 	h.front.Replied(out.Replies)
@@ -292,6 +298,7 @@ func (h *host) carryOut(out replica.Effects) {
 	}
 }
 
+// publish makes the replica's status visible to other goroutines, and puts its bans in force.
 func (h *host) publish() {
 	status := h.replica.Status()
 	h.expelIf(h.bans.apply(status.View.Configuration.GetClusterId(), status.Bans, status.Description.Revision))

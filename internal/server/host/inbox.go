@@ -13,7 +13,7 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// Policy decides what the queues outside the replica refuse.
+// Policy decides what the queues outside the replica refuse. Nothing may change it.
 var Policy = backpressure.Policy{Bounds: backpressure.DefaultBounds, Rand: rand.New(sharedSource{})}
 
 // A sharedSource may be drawn from by any goroutine.
@@ -21,7 +21,7 @@ type sharedSource struct{}
 
 func (sharedSource) Uint64() uint64 { return rand.Uint64() }
 
-// The Inbox is a hosting.Inbox that any goroutine may put calls in.
+// An Inbox has the calls that wait for the loop. It is a hosting.Inbox that any goroutine may put calls in.
 type Inbox struct {
 	taken hosting.Intake // Only the loop touches it.
 
@@ -30,7 +30,7 @@ type Inbox struct {
 	isOpen  bool // Checked under the lock, so that no call lands after close and goes unanswered.
 }
 
-// Put queues a request, or refuses it at once. The loop comes for it once it is roused.
+// Put queues a request, or refuses it at once. It does not wake the loop, so the caller must then call Rouse or Ring.
 func (in *Inbox) Put(caller uint64, r replica.Request) *pb.Refusal {
 	in.mu.Lock()
 	defer in.mu.Unlock()

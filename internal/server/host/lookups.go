@@ -11,7 +11,8 @@ import (
 	"tenure/internal/server/budget"
 )
 
-// startLookups reads etcd's keyspace. A light read takes microseconds, which its call has paid for.
+// startLookups starts reads of etcd's keyspace. A light read takes microseconds, which its call has already paid for, so it does not wait for the
+// budget.
 func (h *host) startLookups(lookups []effects.Lookup) {
 	var light []effects.Lookup
 	for _, l := range lookups {

@@ -14,11 +14,12 @@ import (
 	"tenure/internal/process/punctual"
 )
 
-// The loop is a series of turns, taken by whoever holds the server's loop lock. To wake a goroutine costs more than most turns do. So while
-// the loop has time to spare, a goroutine that brings news and would next sleep takes the turn itself, and writes what comes of it. Once
-// the loop is busy, every turn is left to the goroutine in run, and every write to others. See journal/serving/turns.md.
+// The loop is a series of turns, and whichever goroutine holds the server's loop lock takes them. Waking a goroutine costs more than most turns do. So
+// while the loop has time to spare, a goroutine that brings an event, and has nothing else to do, takes the turn itself and writes the resulting
+// messages to their sockets. Once the loop is busy, the goroutine in run takes every turn, and leaves the writing to other goroutines. See
+// journal/serving/turns.md.
 
-// A workload tells whether the loop is busy: whether its turns have had half of a tick's time, in this tick or the last.
+// A workload tells whether the loop is busy. It is busy if its turns took more than half of the time in this tick or in the last one.
 type workload struct {
 	last, this time.Duration
 }
@@ -27,7 +28,7 @@ func (w *workload) add(turn time.Duration) { w.this += turn }
 func (w *workload) busy() bool             { return max(w.last, w.this) > timing.Tick/2 }
 func (w *workload) tick()                  { w.last, w.this = w.this, 0 }
 
-// Rouse sees to it that a turn begins after the call. A caller that has nothing else to do says so, and may take it.
+// Rouse makes sure that a turn of the loop begins after the call. A caller that has nothing else to do passes idle, and may then run that turn itself.
 func (s *Server) Rouse(idle bool) {
 	if !s.loopLock.Take() {
 		return
@@ -40,13 +41,14 @@ func (s *Server) Rouse(idle bool) {
 	s.loopLockPassed.Ring()
 }
 
-// Ring is rouse for a caller that must not take a turn.
+// Ring is Rouse for a caller that must not take a turn itself.
 func (s *Server) Ring() { s.Rouse(false) }
 
-// run holds the loop lock when it begins and when it returns. By then every call has been answered, and every write has finished.
+// run runs the replica until it ends, and says why it did. It holds the loop lock when it begins and when it returns. By the time that it returns,
+// every call has been answered and every write has finished.
 func (h *host) run(stop context.Context) *ending {
 	h.stoppingSince = mono.Never
-	h.replica.AtGateway(h.GatewayAddress(), h.Now()) // Or a list of members would lack it until the gateway next reports.
+	h.replica.AtGateway(h.GatewayAddress(), h.Now()) // Without this, etcd's list of members would lack this server's gateway until the gateway next reports.
 	h.startWorkers()
 	h.Inbox.Open()
 	h.workers.Go(h.keepTime)
@@ -65,7 +67,8 @@ func (h *host) run(stop context.Context) *ending {
 	return h.ending
 }
 
-// turn needs the loop lock. It reports whether it has put that down, which it does if there is no more to do.
+// turn gives the replica the events and calls that are waiting, and carries out what it decides. The caller must hold the loop lock. If there is no
+// more to do, turn releases the lock and reports true.
 func (h *host) turn() (rests bool) {
 	began := h.Now()
 	h.hearAll() // So that a late tick does not find a leader silent whose heartbeat is waiting.
@@ -84,7 +87,7 @@ func (h *host) turn() (rests bool) {
 	return h.ending == nil && !more && !out.More && h.loopLock.PutDown()
 }
 
-// keepTime ticks the replica. One that dozes is ticked with the links' pulses, which wake the process in any case.
+// keepTime ticks the replica. A dozing replica is ticked only at the links' pulses, which wake the process in any case.
 func (h *host) keepTime() {
 	tick := func() {
 		h.tickDue.Store(true)
@@ -103,7 +106,8 @@ func (h *host) keepTime() {
 	}
 }
 
-// pace lets a replica doze once it has had no call and no entry for a while, and has a leader. That may cost it time, and never an answer.
+// pace lets a replica doze, which means that it is ticked less often, once it has a leader and has had no call and no entry for a while. Dozing may
+// make the replica react later, but never changes an answer.
 func (h *host) pace(now mono.Instant, worked bool) {
 	if worked || h.stoppingSince != mono.Never || !h.replica.AtRest() {
 		h.workedAt = now
@@ -136,10 +140,10 @@ func (h *host) awaitEnd(stopping <-chan struct{}) {
 // Post hands an event to the loop of the current replica. The event is dropped if that replica ends first.
 func (s *Server) Post(e event) { s.host.Load().post(e) }
 
-// post hands an event to the loop. It reports false if the replica has ended, and may also be dropped.
+// post hands an event to the loop. It reports false if the replica has ended. Even if it reports true, the replica may end before it hears the event.
 func (h *host) post(e event) bool { return h.report(false, e) }
 
-// report is post for a caller that may be idle. See rouse.
+// report is post for a caller that may be idle, and so may take the turn itself. See Rouse.
 func (h *host) report(idle bool, e event) bool {
 	defer h.Rouse(idle)
 	select {
@@ -163,6 +167,8 @@ func (h *host) hearAll() {
 	}
 }
 
+// takeIn moves one turn's worth of calls from the inbox to the replica, and tells the replica how long they waited. It reports whether more are
+// waiting.
 func (h *host) takeIn() (more bool) {
 	now := h.Now()
 	reading, writing := h.front.Lag()
@@ -180,7 +186,7 @@ func (h *host) takeIn() (more bool) {
 				h.replica.Receive(now, a.Relayed)
 			}
 		}
-		if class == pb.Renewals { // They come first.
+		if class == pb.Renewals { // Renewals are handed over first, so all the time so far was theirs.
 			renewalsTook = h.Now().Sub(now)
 		}
 	}
@@ -192,6 +198,7 @@ func (h *host) takeIn() (more bool) {
 	return more
 }
 
+// tick tells the replica what the links and the queues have measured, advances its timers, and starts the chores that are due.
 func (h *host) tick() {
 	h.workload.tick()
 	now := h.Now()

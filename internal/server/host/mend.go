@@ -16,22 +16,22 @@ import (
 	"tenure/internal/storage/snapshot"
 )
 
-// This file is for damage to the state that a read or a start meets before a scrub does. No replica can run on such a state,
-// but all that the server has promised is in its log. So it closes its ports, fetches another state, and starts again under
-// its id. To the others it was down. A new id would need a majority to admit it, and this server may be part of the only one.
+// This file handles damage to the state that a read or a start finds before the scrub does. No replica can run on such a state, but everything that
+// the server has promised is in its log. So the server closes its ports, fetches another server's state, and starts again under the same id. To the
+// others it was only down. A new id would need a majority to admit it, and this server may be part of the only majority there is.
 
 const (
-	// maxMends is how many times one process starts again for this, which is twice for each damage that it meets while it
-	// runs. A disk that keeps doing it is not worth an id.
+	// maxMends is how many times one process opens its directory again because of damage. Damage that is found while the server runs takes two of
+	// them. If a disk keeps damaging its state, the server gives up its id.
 	maxMends = 6
-	// mendPatience is how long no byte may come before the id is given up after all: the others may be gone for good.
+	// mendPatience is how long a fetch may make no progress before the server gives up its id after all. The other servers may be gone for good.
 	mendPatience = 2 * time.Minute
 )
 
 // errStateDamaged means that the directory must be opened again.
 var errStateDamaged = errors.New("the state is damaged")
 
-// condemn quarantines the data for corruption, unless the state has been found to be what is damaged.
+// condemn quarantines all the data because of corruption, unless the damage is known to be in the state alone.
 func (s *Server) condemn(corruption error) {
 	if !s.dir.OnlyStateDamaged() {
 		s.dir.Quarantine(corruption.Error())
@@ -63,9 +63,9 @@ func (s *Server) serveOrMend(ctx context.Context, mayMend bool) error {
 	return s.serve(ctx)
 }
 
-// dispensable reports whether a majority of the voters is running on its data without this server, which may then give up its id
-// for a sector that it cannot read. Its own ports are closed, so of two that ask at once, at least one misses the other. A volume
-// that fails under every server therefore never costs a majority its data.
+// dispensable reports whether a majority of the voters, not counting this server, is running on its own data. Only then may this server give up its id
+// because of a sector that it cannot read. Its own ports are closed while it asks, so if two servers ask at once, at least one does not count the
+// other. A volume that fails under every server therefore never costs a majority its data.
 func (s *Server) dispensable(ctx context.Context) bool {
 	for config := s.dir.LastKnown(); config != nil; {
 		found := make([]*pb.Description, len(config.Servers))
@@ -110,7 +110,7 @@ func (s *Server) mend(ctx context.Context) error {
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
 		go func() {
-			// The furthest that it has got, since sources that are damaged too would have it begin again for ever.
+			// Progress means getting further than ever before. Sources that are damaged too would otherwise have the fetch begin again for ever.
 			for furthest, since := uint64(0), time.Now(); delay.Sleep(ctx, choreEvery); {
 				if progress := fetcher.Progress(); progress.GetBytes() > furthest {
 					furthest, since = progress.Bytes, time.Now()

@@ -40,6 +40,7 @@ func (s *Server) listen() (p ports, err error) {
 	return p, nil
 }
 
+// ListenAt opens a port, on the server's Network if it has been given one.
 func (s *Server) ListenAt(address string) (net.Listener, error) {
 	if s.Network != nil {
 		return s.Network.Listen(address)
@@ -51,8 +52,8 @@ func (s *Server) ListenAt(address string) (net.Listener, error) {
 	return net.Listen("tcp", own.String())
 }
 
-// advertised takes the host of --advertise, or of the address itself. If that is every interface, the
-// host is left for whoever reaches this server to fill in.
+// advertised is how others should reach a port. It has the host of --advertise, or else that of the listening address. If that means every interface,
+// the host is left empty, for whoever reaches this server to fill in.
 func (s *Server) advertised(listen string) string {
 	host, port, _ := net.SplitHostPort(listen)
 	if named, _, err := net.SplitHostPort(s.Advertise); err == nil {
@@ -80,7 +81,7 @@ func (p ports) close() {
 	}
 }
 
-// GatewayAddress is empty at a server that has no gateway.
+// GatewayAddress is where clients are told to find this server's etcd gateway. It is empty if the server has none.
 func (s *Server) GatewayAddress() string {
 	if s.EtcdListen == "" {
 		return ""

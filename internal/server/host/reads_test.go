@@ -146,7 +146,7 @@ func TestLargeValuesThatARelayHasNoRoomForAreNotRead(t *testing.T) {
 	}
 }
 
-// Its reads are all let in before any has been made, so the bound at the gateway sees nothing unsent.
+// Its reads are all let in before any has been made, so the bound on admission sees nothing unsent.
 func TestLargeValuesThatAUnaryCallerHasNoRoomForAreNotRead(t *testing.T) {
 	s, err := store.Create(disk.Real(slog.New(slog.DiscardHandler)), t.TempDir()+"/state")
 	disktest.Must(t, err)

@@ -10,7 +10,8 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// noRoomAtRelay gives a relay the room of one session for anybody's large answers, and that of another for callers that have had few.
+// noRoomAtRelay refuses a large answer if too many are already on their way to the relay that asked. Any caller may use as much room as one session
+// has. As much again is kept for callers that have had few large answers lately, so that one flood cannot shut them out.
 func (h *host) noRoomAtRelay(q replica.Query) *pb.Refusal {
 	ahead := h.unreported.of(q.Via) + h.links.UnsentTo(q.Via, wire.Bulk)
 	refusal := Policy.AtOutbox(q.Call.Kind(), nil, ahead).GetRefusal()
@@ -25,18 +26,18 @@ const (
 	LargeAnswer = 16 << 10
 
 	relayRooms = 2
-	// A caller is taken to have its part of a relay's room if it has had over an eighth of so many latest large answers.
+	// A caller has had its part of a relay's room if it got over an eighth of this many latest large answers.
 	latestServed = 64
 )
 
-// A tally has the bytes of the answers that have been read for each relay, and that the loop has yet to hear of.
+// A tally counts, for each relay, the bytes of answers that have been read from the store and not yet reported to the loop.
 type tally struct {
 	mu     sync.Mutex
 	bytes  map[uint64]int
 	served []string // The callers of the latest large ones.
 }
 
-// callerOf takes the shard for the caller in plain text, where a relay does not say who asks.
+// callerOf names who asked. In plain text a relay cannot say that, so the shard stands for the caller.
 func callerOf(q replica.Query) string {
 	if q.Call.Certificate == nil {
 		return strings.Clone(cmp.Or(q.Call.GetGetMeta().GetShard(), q.Call.GetListMeta().GetShard()))
@@ -77,11 +78,11 @@ func (t *tally) of(via uint64) int {
 	return t.bytes[via]
 }
 
-// spareLink applies a session's rule for large answers to a link that has so much unsent. A full link drops whole
-// envelopes, and one caller's large reads would take everybody's small answers with them.
+// spareLink turns the large answers in an envelope into refusals if their link has too much unsent, as a session does. A full link drops whole
+// envelopes, so one caller's large reads would otherwise take everybody's small answers with them.
 func spareLink(e *wire.Envelope, unsentBytes int) {
 	for _, reply := range e.Replies {
-		if (replica.Reply{Answer: reply.Answer}).Size() > LargeAnswer { // Only a read's is, on this lane.
+		if (replica.Reply{Answer: reply.Answer}).Size() > LargeAnswer { // On this lane, only the answer to a read can be so large.
 			reply.Answer = Policy.AtOutbox(pb.Kind{Traits: pb.LargeAnswer}, reply.Answer, unsentBytes)
 		}
 	}

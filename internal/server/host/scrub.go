@@ -19,10 +19,10 @@ import (
 	"tenure/internal/storage/store"
 )
 
-// scrub looks for rot in the state, and when it finds some ends the replica in favour of another server's.
+// scrub reads the state in the background to find damage. When it finds some, it fetches another server's state, and ends the replica to install that.
 //
-// The server keeps its id, and votes meanwhile. It installs only a snapshot whose last entry is in its own log,
-// which therefore stays as it is. To Raft that is a restart.
+// The server keeps its id, and votes meanwhile. It installs only a snapshot whose last entry is in its own log, so the log does not change, and to
+// Raft the install is only a restart.
 func (h *host) scrub() {
 	for {
 		rot := h.dir.Scrub(h.ctx)
@@ -40,12 +40,12 @@ func (h *host) scrub() {
 	}
 }
 
-// refetch brings a state that fits the log. It gives up if the configuration changes, since its sources may have gone.
+// refetch downloads a state whose last entry is in this server's log. It gives up if the configuration changes, since its sources may have left.
 func (h *host) refetch(dir string) (staged string, err error) {
 	began := h.Status.Load().Description
 	sources := slices.DeleteFunc(slices.Clone(began.Configuration.GetServers()), func(s *pb.Server) bool { return s.Id == began.Server.Id })
 	if i := slices.IndexFunc(sources, func(s *pb.Server) bool { return s.Name == began.Leader }); i >= 0 {
-		sources = slices.Concat(sources[i+1:], sources[:i+1]) // The leader is spared, if another will do.
+		sources = slices.Concat(sources[i+1:], sources[:i+1]) // The leader is asked last, since it has the most to do.
 	}
 	ctx, cancel := context.WithCancel(h.ctx)
 	defer cancel()
@@ -78,7 +78,8 @@ func (h *host) refetch(dir string) (staged string, err error) {
 	return staged, nil
 }
 
-// giveWayTo ends the replica as gently as a server stops, and reports whether it was for the snapshot.
+// giveWayTo stops the replica as gently as a shutdown does, so that the snapshot can be installed. It reports false if the server is not a member, or
+// if the replica ended for another reason first.
 func (h *host) giveWayTo(staged string) bool {
 	if h.Status.Load().Description.Stage != pb.Description_MEMBER {
 		return false

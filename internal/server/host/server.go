@@ -79,7 +79,7 @@ func Run(ctx context.Context, opts Options, newFrontend func(*Server) Frontend) 
 	}
 }
 
-// errResumed means that all which the server remembers may be old, its sync marker included.
+// errResumed means that everything which the server remembers may be out of date, including its sync marker.
 var errResumed = errors.New("the machine has been resumed from an image")
 
 // runInGeneration returns errResumed once the machine's generation has changed.
@@ -106,7 +106,7 @@ func runInGeneration(ctx context.Context, opts Options, newFrontend func(*Server
 		if err := s.serveOrMend(ctx, mended < maxMends); !errors.Is(err, errStateDamaged) {
 			return errors.Join(err, s.dir.Close())
 		}
-		_ = s.dir.Close() // It would repeat the damage.
+		_ = s.dir.Close() // Closing would only report the same damage again.
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -174,7 +174,8 @@ func (s *Server) serve(ctx context.Context) error {
 		return err
 	}
 	s.standIn.stop()
-	// Only now. Loading takes seconds, and a node whose connection the kernel has accepted waits before it tries another server.
+	// The ports open only now. Loading takes seconds, and a node whose connection the kernel has accepted waits for an answer before it tries another
+	// server.
 	ports, err := s.listen()
 	if err != nil {
 		return err
@@ -227,10 +228,10 @@ func (s *Server) startLinks(listener net.Listener, source *snapshot.Source) *tra
 	})
 }
 
-// Now never goes back. If the machine is suspended it stands still, which only makes leases last longer here.
+// Now is the server's clock, which never goes back. It stands still while the machine is suspended, which only makes leases last longer here.
 func (s *Server) Now() mono.Instant { return mono.Instant(time.Since(s.Started)) }
 
-// Description leaves out the history.
+// Description is what this server tells others about itself. It leaves out the history of reshapes.
 func (s *Server) Description() *pb.Description {
 	d := s.Status.Load().Description
 	return &pb.Description{

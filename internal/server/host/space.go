@@ -45,8 +45,8 @@ func (h *host) await(bell mailbox.Bell) bool {
 	}
 }
 
-// room is how much more may be written to the disk, or nil if that will not say. Beside the reserve, as much stays free as the
-// state takes: a server that has been away must fetch a snapshot before it can let its own state go.
+// room is how much more may be written to the disk, or nil if the disk does not report its size. Besides the reserve, it leaves free as much as the
+// state takes, because a server that has been away must fetch a whole snapshot before it can delete its own state.
 func (h *host) room() *int64 {
 	size, free := h.disk.Space(h.DataDir)
 	if size == 0 || h.store == nil {
@@ -55,7 +55,7 @@ func (h *host) room() *int64 {
 	reserve, state := h.disk.Shares().Reserve, h.store.Footprint().Bytes
 	room := free - reserve - state
 	was := h.short.Load()
-	if was && room < reserve/8 { // Or puts would be taken and refused by turns, as files come and go.
+	if was && room < reserve/8 { // Without this margin, puts would be accepted and refused by turns as files come and go.
 		room = min(room, 0)
 	}
 	h.short.Store(room <= 0)
@@ -74,7 +74,7 @@ func (h *host) watchRoom() {
 	}
 }
 
-// trim cuts the log.
+// trim cuts the start of the log. It never cuts beyond what the store has flushed, since a power cut takes the state back to there.
 func (h *host) trim() error {
 	budget := h.disk.Shares()
 	limit := h.patience.Limit(hosting.Backlog{
@@ -96,17 +96,17 @@ func (h *host) trim() error {
 	return err
 }
 
-// reclaim compacts the state of a server that is short of room, so that deletes make some. Puts have been stopped by then, and
-// with them Pebble's own reasons to compact.
+// reclaim compacts the state of a server that is short of room, so that deleting keys frees space. Puts are being refused by then, and without them
+// Pebble has no reason of its own to compact.
 func (h *host) reclaim() {
-	h.littered.Store(true) // For all that we know.
+	h.littered.Store(true) // Keys may have been deleted before this replica started.
 	h.every(reclaimEvery, "compact the state", func() error {
 		if !h.short.Load() {
 			return nil
 		}
 		state := h.store.Footprint()
 		_, free := h.disk.Space(h.DataDir)
-		if free < state.Tables+h.disk.Shares().Reserve/2 { // Something else is filling the disk, and this would finish it.
+		if free < state.Tables+h.disk.Shares().Reserve/2 { // Something else is filling the disk, and a compaction would use up the rest.
 			return nil
 		}
 		littered := h.littered.Swap(false)

@@ -51,7 +51,7 @@ func (h *host) currentView(ctx context.Context, confirm func(context.Context) (u
 	}
 	for began := time.Now(); time.Since(began) < h.Status.Load().CallTimeout && ctx.Err() == nil; delay.Sleep(h.ctx, timing.Tick) {
 		head, err := h.store.Head()
-		if err != nil { // As when the replica has ended, and the confirmation may be its successor's.
+		if err != nil { // The store fails once the replica has ended. The confirmation may then have come from the next replica.
 			break
 		}
 		if head.Applied.GetIndex() >= index {
@@ -72,10 +72,10 @@ type storedKeyspace struct {
 	later    chan struct{}
 }
 
-// latestKeyspace is nil at a server that has no gateway.
+// A latestKeyspace holds nil at a server that has no etcd gateway.
 type latestKeyspace = atomic.Pointer[storedKeyspace]
 
-// showKeyspace takes an update that has been stored.
+// showKeyspace tells the gateway's watchers of an update that has been stored.
 func (h *host) showKeyspace(u *state.Update) {
 	if u.Keyspace != nil && h.keyspace.Load() != nil {
 		close(h.keyspace.Swap(&storedKeyspace{h, u.Keyspace.After(), make(chan struct{})}).later)

@@ -32,7 +32,7 @@ type connection struct {
 	session Session
 	woken   atomic.Bool // It is waiting for a writer.
 	sending sync.Mutex  // Held around sendNext.
-	ended   atomic.Bool // It has been hung up on. The kernel would still give us all that it has of it, which may be megabytes.
+	ended   atomic.Bool // The connection has been hung up on. The kernel would still give us all that it has received, which may be megabytes.
 
 	// Only the reader touches these, once it has the connection, or whoever has it while it is set apart.
 	arrived []byte // From the kernel, and not yet read by the stream.
@@ -40,7 +40,7 @@ type connection struct {
 	heardAt time.Time
 
 	mu     sync.Mutex
-	fd     int    // Negative once closed. Only the reader closes it, so it cannot read a stranger's.
+	fd     int    // It is negative once closed. Only the reader closes it, so the reader never reads a descriptor that has been reused.
 	unsent []byte // What the kernel had no room for. Next is not called while there is any.
 	apart  bool   // It is out of the reader's epoll set.
 }
@@ -212,7 +212,7 @@ func (c *connection) Write(b []byte) (int, error) {
 	if c.unsent != nil {
 		c.replace(&c.unsent, append(c.unsent, b...))
 		if len(c.unsent) > frame.MaxPayload {
-			return 0, errors.New("the caller does not read") // Only TLS's own replies can add up so.
+			return 0, errors.New("the caller does not read") // Only the replies that TLS itself sends can pile up so far.
 		}
 		return len(b), nil
 	}
@@ -246,7 +246,7 @@ func (c *connection) leaveSet() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.apart = true
-	_ = c.reader.watch(unix.EPOLL_CTL_DEL, c.fd, 0) // Even before a close: a child between fork and exec would keep it in the set.
+	_ = c.reader.watch(unix.EPOLL_CTL_DEL, c.fd, 0) // A close alone is not enough, since a child between fork and exec would keep the socket in the set.
 }
 
 // resume sends more of what the kernel had no room for.

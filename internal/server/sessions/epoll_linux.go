@@ -15,9 +15,9 @@ import (
 
 // An epollSet is a reader's connections, as the kernel knows them.
 //
-// The reader must not wait for them in a system call. Its thread may be the one that was polling for the whole process, and the runtime
-// takes up to 10 ms to find another. Nor may the runtime poll the set itself, or every message would wake it. So it polls a bell: a
-// second set, in which the first rings once each time that it is asked to.
+// The reader must not wait for its connections in a system call. Its thread may be the one that was polling for the whole process, and the runtime
+// takes up to 10 ms to find another. Nor may the runtime poll the set itself, or every message would wake the runtime. So the runtime polls a bell,
+// which is a second epoll set that contains the first. The bell rings once each time that it is armed.
 type epollSet struct {
 	fd   int
 	bell *os.File
@@ -51,7 +51,7 @@ func (s *epollSet) poll(events []unix.EpollEvent) []unix.EpollEvent {
 	return nonblock.Poll(s.fd, events)
 }
 
-// await returns when one may be, or the bell's deadline has passed.
+// await returns when a connection may be ready, or the bell's deadline has passed.
 func (s *epollSet) await() {
 	asked := false
 	_ = s.raw.Read(func(bell uintptr) (over bool) {

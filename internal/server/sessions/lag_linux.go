@@ -10,7 +10,7 @@ import (
 // A lag is how far behind one of the poller's goroutines is. Each works in rounds over all the connections that are
 // ready, so what becomes ready waits for about as long as a round takes.
 type lag struct {
-	began atomic.Int64 // When the round in hand did, since the epoch. Zero between rounds.
+	began atomic.Int64 // When the current round began, since the epoch. It is zero between rounds.
 	last  atomic.Int64 // How long the one before took.
 }
 

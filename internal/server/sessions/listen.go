@@ -35,7 +35,7 @@ func (s *socket) Read(b []byte) (int, error) {
 	n, err := s.Conn.Read(b)
 	if !s.spoken && n > 0 {
 		s.spoken = true
-		// A caller that has tired of waiting has dialed again. Its old handshake would only keep the new one waiting too.
+		// A caller that has hung up was tired of waiting, and has dialled again. To finish its old handshake would only delay the new one.
 		if b[0] == tlsHello && hungUp(s.raw()) {
 			return 0, io.EOF
 		}

@@ -21,8 +21,8 @@ const (
 	// A busy reader makes a pass over its connections this often, rather than being woken for each message.
 	// The runtime's own poller cannot be paced so, and its scheduling is what this one saves.
 	passEvery = time.Millisecond
-	// A pass wakes a dozen goroutines, here and at the leader. So after one that found so many connections ready, which
-	// takes a fleet, the next comes a period later.
+	// A pass wakes a dozen goroutines, here and at the leader. So if a pass finds this many connections ready, which only happens with a large fleet,
+	// the next pass waits for one more period.
 	fleetReady = 8
 	// A pass takes at most this many connections. One that is full is followed by the next at once.
 	maxReady = 1024
@@ -33,8 +33,8 @@ const (
 	firstReadBytes = 512
 )
 
-// A Poller reads with one goroutine for every eight cores, and writes, which costs the kernel twice as much,
-// with six. However many connections are ready, the scheduler has only these few to put ahead of Raft.
+// A Poller has one reading goroutine for every eight cores, and six writing goroutines for each reader, since a write costs the kernel twice as much.
+// However many connections are ready, the scheduler has only these few goroutines to put ahead of Raft's.
 type Poller struct {
 	open      Opener
 	afterPass func(idle bool)
@@ -45,8 +45,8 @@ type Poller struct {
 	running   sync.WaitGroup
 }
 
-// Start starts a poller. It calls afterPass after each pass over the connections, so that what came
-// together can be acted on together. It says whether it has the time to do some of that itself.
+// Start starts a poller. It calls afterPass after each pass over the connections, so that calls which came together can be acted on together. The
+// argument of afterPass says whether the reader has time to do some of that work itself.
 func Start(open Opener, afterPass func(idle bool)) (*Poller, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	p := &Poller{open: open, afterPass: afterPass, stop: stop}
@@ -206,7 +206,7 @@ func (r *reader) handleAll(ctx context.Context, now time.Time, ready []unix.Epol
 	clear(r.found)
 }
 
-// find looks at all the connections before any is read. Few are in a cache, and in short loops their misses overlap.
+// find looks up all the ready connections before any is read. Few are in the CPU's cache, and in short loops their misses overlap.
 func (r *reader) find(ready []unix.EpollEvent) []*connection {
 	r.found = r.found[:0]
 	r.mu.Lock()
@@ -237,7 +237,8 @@ func (r *reader) handle(ctx context.Context, now time.Time, c *connection, event
 
 var spareBuffers = sync.Pool{New: func() any { return new([2][readBytes]byte) }}
 
-// serveApart makes one read for a caller that is in debt, when its turn comes. The reader has neither the wait nor the work.
+// serveApart makes one read for a caller that is in debt, once its turn comes. It runs on a goroutine of its own, so the reader neither waits nor does
+// the work.
 func (r *reader) serveApart(ctx context.Context, c *connection) {
 	defer context.AfterFunc(ctx, func() { c.socket.Close() })()
 	err := c.socket.InTurn(func() error {

@@ -59,7 +59,7 @@ func (p *Poller) adopt(s *socket, stream net.Conn, caller credentials.AuthInfo) 
 	return nil
 }
 
-// readsInTurn has a caller in debt wait to be read. What it has been answered is charged and sent at once, as with epoll.
+// readsInTurn makes a caller that is in debt wait to be read. Its answers are charged and sent at once, as they are with epoll.
 type readsInTurn struct{ *callers.Conn }
 
 func (c readsInTurn) Write(b []byte) (int, error) {

@@ -15,13 +15,13 @@ const writersShare = 40
 // A writer serves any connection that it is given.
 type writer struct {
 	woken  *mailbox.Box[*connection]
-	owed   atomic.Int32 // Those, and the batch in hand.
+	owed   atomic.Int32 // How many connections are queued, or in the batch that is being written.
 	behind lag
 }
 
 type writers []*writer
 
-// put gives a connection to the first of the writers that have the fewest whole shares.
+// put gives a connection to the least busy writer, counting in whole multiples of writersShare. Among equals it picks the first.
 func (all writers) put(c *connection) {
 	chosen := all[0]
 	for _, w := range all[1:] {

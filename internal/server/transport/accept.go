@@ -41,7 +41,7 @@ func (l *Links) accept() {
 	}
 }
 
-// serve treats a connection as any stranger's until it has greeted us, so that those which say nothing cannot keep a server out.
+// serve treats a connection like any caller's until it has sent a greeting, so that connections which say nothing cannot keep a server out.
 func (l *Links) serve(socket *callers.Conn) {
 	ctx, hangUp := context.WithCancel(l.ctx)
 	defer hangUp()
@@ -56,7 +56,7 @@ func (l *Links) serve(socket *callers.Conn) {
 	}
 	switch {
 	case errors.Is(err, io.EOF): // A check that the port is open, or a dial that was overtaken.
-	case err != nil && g != nil && shareVersion(g) == nil && g.To == 0: // Only Who.
+	case err != nil && g != nil && shareVersion(g) == nil && g.To == 0: // The dialer only asked who is here. See Who.
 	case err != nil:
 		l.warn("refused a connection to the Raft port", "from", socket.RemoteAddr().String(), "error", err)
 	case g.Snapshot:
@@ -68,8 +68,8 @@ func (l *Links) serve(socket *callers.Conn) {
 	}
 }
 
-// An inlet lies under the TLS, if any, of a connection that was accepted. Once that has become a lane it goes around the ledger, and a
-// write never waits. Only pulses are written, and a sender that does not read those hangs up.
+// An inlet lies under the TLS, if any, of an accepted connection. Once the connection has become a lane, it bypasses the ledger of callers, and a
+// write never waits. That is safe because only pulses are written, and a sender that does not read them hangs up.
 type inlet struct {
 	net.Conn
 	from io.Reader
@@ -166,7 +166,7 @@ type idleReader struct {
 	links   *Links
 	conn    net.Conn
 	silence time.Duration
-	setAt   time.Time // The deadline. A busy lane would set it thousands of times a second.
+	setAt   time.Time // When the deadline was last set. A busy lane would otherwise set it thousands of times a second.
 }
 
 func (r *idleReader) Read(p []byte) (int, error) {

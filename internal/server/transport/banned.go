@@ -32,7 +32,7 @@ type untilBanned struct {
 
 func (c untilBanned) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
-	if banned := c.store.RefuseBanned(c.other); banned != nil { // Only now, since the ban may have come while it waited.
+	if banned := c.store.RefuseBanned(c.other); banned != nil { // This is checked after the read, since the ban may have come while the read waited.
 		return 0, banned
 	}
 	return n, err

@@ -21,7 +21,7 @@ type connection struct {
 	// socket is what lies under any TLS. Closing that never waits for the other end.
 	socket net.Conn
 	outlet *outlet
-	// as is who this server said that it was.
+	// as is the identity that this server gave in its greeting.
 	as identity
 }
 
@@ -34,7 +34,7 @@ func (c *connection) Write(b []byte) (int, error) {
 	return n, c.outlet.drain()
 }
 
-// discardOnClose keeps the kernel from delivering what it still holds whenever a cut heals.
+// discardOnClose makes the kernel drop unsent bytes at the close. Otherwise it would deliver them late, whenever a cut network healed.
 func (c *connection) discardOnClose() {
 	if tcp, ok := c.socket.(*net.TCPConn); ok {
 		tcp.SetLinger(0)
@@ -61,7 +61,7 @@ func (l *Links) DialSnapshot(ctx context.Context, id uint64, address string) (ne
 
 // Who describes the server at a Raft address, or returns nil.
 func (l *Links) Who(ctx context.Context, address string) *pb.Description {
-	c, err := l.dial(ctx, address, &wire.Greeting{}) // It is meant for nobody, so anybody is a stranger.
+	c, err := l.dial(ctx, address, &wire.Greeting{}) // The greeting names no server, so whoever answers describes itself.
 	if err == nil {
 		c.socket.Close()
 	}
@@ -110,7 +110,8 @@ func (l *Links) dial(ctx context.Context, address string, g *wire.Greeting) (*co
 		err = greet(c, g)
 	}
 	if stranger, ok := errors.AsType[strangerError](err); ok && identityOf(stranger.found).cluster == g.ClusterId {
-		// Its disk may be so old that it knows nobody to ask. This is not in the greeting, which must fit a small packet.
+		// The other server's disk may be so old that it knows no current server to ask, so we describe ourselves. The greeting cannot carry that,
+		// since it must fit a small packet.
 		_ = writeOne(c, introductionFrame, l.opts.Describe()) // If this fails, the next dial does it.
 	}
 	inTime := disarm()

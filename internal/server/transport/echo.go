@@ -11,11 +11,12 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// A server's link to the network is shared by its nodes and by Raft, and nothing in the process sees its queue. Echoes do: they
-// cross it both ways, and wait for no loop. See backpressure.Governor.Echoed.
+// A server's nodes and Raft share its link to the network, and nothing in the process can see that link's queue. An echo measures it, because an echo
+// crosses the link both ways, and waits for no server's loop. See backpressure.Governor.Echoed.
 //
-// They ride on the pulses of the Control lanes, and so cost no packet. A pulse has its sender's clock. It also has the clock that the last
-// pulse from the other server had, plus the time since that came. What this lacks of the other's clock when it arrives is a round trip.
+// Echoes travel in the pulses of the Control lanes, and so cost no extra packet. A pulse has two stamps. The first is its sender's clock. The second
+// is the first stamp of the last pulse that came from the receiver, plus the time since that came. The receiver subtracts the second stamp from its
+// own clock, and gets the round trip.
 
 const (
 	echoBytes = 8 // Two stamps. The second is zero if no pulse has come since the last.
@@ -31,13 +32,13 @@ var epoch = time.Now()
 // stampOf counts from the wall clock, so that an echo which was meant for the process before this one is about right too.
 func stampOf(sinceEpoch time.Duration) stamp { return stamp(epoch.Add(sinceEpoch).UnixMicro()) }
 
-// echoes is what they have shown of the way to one server.
+// echoes is what the echoes have shown of the path to one server.
 type echoes struct {
 	mu           sync.Mutex
 	ahead        stamp // How far its clock seemed ahead of ours when its last pulse came...
 	owed         bool  // ...which has yet to be echoed.
 	path         backpressure.Path
-	latest, last time.Duration // That the last two have spent in queues.
+	latest, last time.Duration // How long the last two echoes spent in queues.
 	fresh        bool          // One has come since TakeEchoes last looked.
 }
 
@@ -67,7 +68,7 @@ func (e *echoes) take(message []byte, now time.Duration) {
 	}
 }
 
-// TakeEchoes tells how long the latest from each server has spent in queues, if it is news. The function must not call the Links.
+// TakeEchoes calls echoed for each server that has sent a new echo, with the time that the echo spent in queues. The function must not call the Links.
 func (l *Links) TakeEchoes(echoed func(queued time.Duration)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -81,14 +82,15 @@ func (l *Links) TakeEchoes(echoed func(queued time.Duration)) {
 	}
 }
 
-// gather is how long to leave between two writes. Servers send each other thousands of small packets a second while nothing holds them
-// back, which alone can fill a leader's link. So a link waits as long as the queue on its way.
-// The queue then settles at the wait that lets the rest fit.
+// gather is how long to wait between two writes. With nothing to hold them back, servers send each other thousands of small packets a second, which
+// alone can fill a leader's link to the network. So a link waits for as long as its packets now spend in queues, and sends more in each. The queue
+// then settles at the length that lets all the traffic fit.
 func (k *link) gather() time.Duration {
 	k.links.mu.Lock()
 	control := k.links.outgoing[route{k.to, k.address, wire.Control}]
 	k.links.mu.Unlock()
-	if control == nil || k.links.pause.Load() > 0 { // A process that runs in slices is its own queue, and would sleep through one.
+	// A process that runs only in slices measures its own pauses as a queue, and would sleep through a whole slice.
+	if control == nil || k.links.pause.Load() > 0 {
 		return 0
 	}
 	control.echoes.mu.Lock()

@@ -43,9 +43,9 @@ type link struct {
 	connected atomic.Bool
 	echoes    echoes // Only on the Control lane.
 
-	// The goroutine holds this from before it takes from the queue until it has written that.
+	// The link's goroutine holds this from before it takes envelopes from the queue until it has written them.
 	writing sync.Mutex
-	eased   *connection // The present one, if a write to it never waits.
+	eased   *connection // The present connection, if a write to it never waits. See outlet.
 	frames  encoder
 
 	dialledAt    time.Time

@@ -9,7 +9,7 @@ import (
 	"tenure/internal/network/nonblock"
 )
 
-// An outlet lies under a link's TLS, if any. Once it is eased, a write never waits: what the kernel has no room for is kept until drain.
+// An outlet lies under a link's TLS, if any. After ease has been called, a write never waits: whatever the kernel has no room for is kept until drain.
 type outlet struct {
 	net.Conn
 	in  io.Reader
@@ -19,7 +19,8 @@ type outlet struct {
 	unsent []byte
 }
 
-// ease reports false for a connection that is not the kernel's, whose writes go on waiting. Nobody else may be using it.
+// ease makes writes stop waiting. It reports false for a connection that is not a kernel socket, whose writes go on waiting. No other goroutine may be
+// using the outlet.
 func (o *outlet) ease() bool {
 	if tcp, ok := o.Conn.(*net.TCPConn); ok {
 		o.raw, _ = tcp.SyscallConn() // It fails only for a nil connection.
@@ -29,7 +30,7 @@ func (o *outlet) ease() bool {
 
 func (o *outlet) Read(b []byte) (int, error) { return o.in.Read(b) }
 
-// Write leaves any failure for drain to meet again.
+// Write does not report a failure of an eased connection. It keeps the bytes, and drain then meets the same failure.
 func (o *outlet) Write(b []byte) (int, error) {
 	if o.raw == nil {
 		return o.Conn.Write(b)

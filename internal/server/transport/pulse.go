@@ -29,8 +29,9 @@ func (l *Links) beginPulses(n *lane) (end func()) {
 	}
 }
 
-// pulse tells each sender that we are here, however long Deliver takes. It hangs up on those that greeted a server which we have
-// ceased to be. Any other ending is left for receive to find. One goroutine serves all lanes, since to wake costs more than to write.
+// pulse tells each sender that this server is alive, however long Deliver takes. It hangs up on a sender that greeted an identity which this server no
+// longer has. It leaves any other end of a connection for receive to find. One goroutine serves all lanes, since waking a goroutine costs more than a
+// write.
 func (l *Links) pulse() {
 	var whole []byte // A goroutine that allocates during a garbage collection may be made to help with it.
 	for tick := range l.meter.Ticks(l.ctx, timing.Pulse) {
@@ -59,7 +60,8 @@ func (l *Links) pulse() {
 	}
 }
 
-// appendEcho uses our own Control link to a server. One that has moved has two for a while, of which only one is pulsed.
+// appendEcho takes the echo from our own Control link to a server. For a while there are two links to a server that has moved, and only one of them
+// gets pulses.
 func (l *Links) appendEcho(to []byte, id uint64) []byte {
 	l.mu.Lock()
 	defer l.mu.Unlock()

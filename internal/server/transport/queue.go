@@ -12,7 +12,7 @@ const (
 	// maxQueuedBytes is over a second of the log at 20,000 writes of 1 KB a second, and two of the
 	// largest envelopes. Beyond it, new envelopes are dropped.
 	maxQueuedBytes = 32 << 20
-	// staleAfter is how long Raft's messages and gossip wait for a connection. Both are said again.
+	// staleAfter is how long Raft's messages and gossip wait for a connection. Dropping them is safe, since both are sent again.
 	staleAfter = 500 * time.Millisecond
 	// smallPacketBytes fit in the least packet that every path must carry.
 	smallPacketBytes = 512
@@ -53,8 +53,9 @@ func (q *queue) dropStale() {
 	q.DropWhile(func(p parcel) bool { return time.Since(p.queuedAt) >= q.patience })
 }
 
-// dropBacklog empties a queue that has waited for a round of gossip, which says everything again. Written together it would make large
-// packets. On a path that loses those, all that followed would wait behind them for good, and nobody would hear what ails its sender.
+// dropBacklog empties a queue that has waited for a whole round of gossip, since the next round says everything again. The backlog would be written in
+// large packets. On a path that loses large packets, everything after them would wait for ever, and no other server would hear what is wrong with this
+// one.
 func (q *queue) dropBacklog() {
 	if q.Weight() <= smallPacketBytes {
 		return

@@ -169,8 +169,8 @@ func (l *Links) linkOn(r route) *link {
 	return k
 }
 
-// keepLanesOpen is for as long as a Control link is connected. Two followers need no other lane until one of them is elected,
-// and a dial then would add three round trips to the first commit, and three more to the first relayed call and to its answer.
+// keepLanesOpen keeps the other lanes to a server connected for as long as its Control link is. Two followers need no other lane until one of them is
+// elected. But a dial at that moment would add three round trips to the first commit, and three more each to the first relayed call and to its answer.
 func (l *Links) keepLanesOpen(r route) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -199,11 +199,12 @@ func (l *Links) TakePulses(pulsed func(id uint64)) {
 // Lateness is how long pulses have lately waited, at this end, behind the other work of a saturated process.
 func (l *Links) Lateness() time.Duration { return l.meter.Lateness() }
 
-// ExpectPauses takes for how long this process is frozen between its slices, or zero.
+// ExpectPauses tells the links how long this process is frozen at a time, as under a CPU quota. Zero means that it is not.
 func (l *Links) ExpectPauses(pause time.Duration) { l.pause.Store(int64(pause)) }
 
-// allow stretches a limit that was set for round trips within maxSilence. Between two servers that never run together one
-// takes a pause of each, so they would hang up on each other at every turn, and never get through a greeting.
+// allow lengthens a time limit for a process that is frozen from time to time. The limits assume round trips within maxSilence. Between two servers
+// that never run at the same moment, a round trip takes one pause of each. With the usual limits they would keep hanging up on each other, and never
+// finish a greeting.
 func (l *Links) allow(limit time.Duration) time.Duration {
 	return max(limit, limit/maxSilence*3*time.Duration(l.pause.Load()))
 }

@@ -12,13 +12,14 @@ import (
 )
 
 const (
-	// While it has watchers a server asks the leader this often, for all of them together. For a new one it asks sooner.
+	// While a server has watchers, it asks the leader for a confirmation every confirmEvery, for all of them together. It asks sooner for a new
+	// watcher, but no more often than confirmAtMost.
 	confirmEvery, confirmAtMost = 100 * time.Millisecond, 10 * time.Millisecond
 	// A server lags if it takes longer than this to apply an entry that the leader has told it of.
 	maxLag = 500 * time.Millisecond
 )
 
-// touch is what a server knows of whether its map is current.
+// touch is what a server knows about whether its map of holders is current.
 type touch struct {
 	latest atomic.Pointer[confirmation]
 	wanted mailbox.Bell
@@ -56,13 +57,13 @@ func (h *Hub) renew(ctx context.Context) {
 	if refusal == nil {
 		revision, refusal = h.catchUp(ctx, index)
 	}
-	if took := time.Since(askedAt); refusal == nil && took > h.Patience()-maxLag { // Its watchers are better off elsewhere.
+	if took := time.Since(askedAt); refusal == nil && took > h.Patience()-maxLag { // The watchers would be better off at another server.
 		refusal = pb.Refuse(pb.Reason_NO_QUORUM, "this server lags: the leader's word took %v to reach it", took.Round(time.Millisecond)).After(h.RetryHint())
 	}
 	switch overdue := time.Now().Add(-h.Patience()); {
 	case refusal == nil:
 		close(h.touch.latest.Swap(&confirmation{askedAt, revision, make(chan struct{})}).superseded)
-	case refusal.Reason == pb.Reason_NOT_LEADER: // It is not even a follower, so there is nothing to wait for.
+	case refusal.Reason == pb.Reason_NOT_LEADER: // This server is not even a follower, so there is nothing to wait for.
 		h.endWatches(refusal, askedAt)
 	case !h.touch.latest.Load().askedAt.After(overdue):
 		h.endWatches(refusal, overdue)

@@ -7,9 +7,9 @@
 //	confirm.go    how a server knows that its map is current, and what it does when it does not
 //	watcher.go    one watch, from its list to its end
 //
-// All that has been applied is committed, and every server numbers it alike. So any server's map is exact at its revision,
-// and a watcher may go on from that revision at any other. Only whether it is current takes the leader's word.
-// Everything that is sent waits for the server's one budget. docs/design/routers.md has the whole design.
+// Everything that a server has applied is committed, and every server gives it the same revisions. So any server's map is exact at its revision, and a
+// watcher may go on from that revision at any other server. The leader is needed only to confirm that a map is current. Everything that is sent waits
+// for the server's one budget. docs/design/routers.md has the whole design.
 package watch
 
 import (
@@ -30,10 +30,10 @@ const (
 	// Changes gather for a time in this range after a batch, since a message costs a server as much as hundreds of changes in it.
 	// The longest is well short of maxLag, since a confirmation waits for the next batch.
 	minGather, maxGather = 50 * time.Millisecond, 200 * time.Millisecond
-	// Each message is a packet and draws another, however many cores there are. A storm's 20 batches a second, for 1,700 routers, filled
-	// links that the failover needed (journal/runs/real-machines.md). So changes gather for this long for each watcher that the last batch woke.
+	// Each message is a packet, and its acknowledgement is another. In a storm, 20 batches a second for 1,700 routers would fill the links that the
+	// failover needs (journal/runs/real-machines.md). So changes gather for this long for each watcher that the last batch woke.
 	gatherPerWatcher = 120 * time.Microsecond
-	// An encoding that nobody asks for is kept for one or two of these.
+	// An encoding that nobody asks for is kept for one or two such periods.
 	ageEvery = 5 * time.Second
 )
 
@@ -42,7 +42,8 @@ type Host struct {
 	Budget   *budget.Budget
 	Store    state.Reader
 	OpenView func() View
-	// Confirm returns an index of the log that covers all that was acknowledged before the call, on the word of a leader that a majority has confirmed since.
+	// Confirm returns an index of the log that covers all that was acknowledged before the call. The index comes from a leader whom a majority has
+	// confirmed since the call began.
 	Confirm func(context.Context) (uint64, *pb.Refusal)
 	// Patience is how long that may take at present.
 	Patience  func() time.Duration
@@ -76,7 +77,7 @@ func NewHub(host Host, applied *wire.Head) *Hub {
 	return h
 }
 
-// Applied takes what some entries have done. It costs the same however much that is, and never waits.
+// Applied takes the changes that some applied entries have made. It costs the same however many there are, and never waits.
 func (h *Hub) Applied(u *state.Update) {
 	h.feed.Add(max(u.Head.FirstRevision, u.Head.LossAcceptedAt), u.Head.Revision, u.Holders)
 	h.applied.Store(u.Head)
@@ -106,8 +107,9 @@ func (h *Hub) Run(ctx context.Context) {
 	h.endWatches(closed, time.Now())
 }
 
-// sendBatch returns when the next may be sent, which is once news has had no more than half of the budget since this one, and its packets have had their time.
-// So a storm makes larger batches, and not a queue of them at each watcher.
+// sendBatch sends the changes that have gathered, and returns when the next batch may be sent. That is once news has used no more than half of the
+// budget since this batch, and gatherPerWatcher has passed for each watcher that it woke. So a storm makes the batches larger, and does not build a
+// queue of them at each watcher.
 func (h *Hub) sendBatch(ctx context.Context) {
 	began, used := time.Now(), h.Budget.Used(budget.News)
 	var packets time.Duration

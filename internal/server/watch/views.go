@@ -38,7 +38,7 @@ type view struct {
 	readers  int
 }
 
-// view returns one of at least the given revision, which this server has applied. The caller must leave it.
+// view returns a view at the given revision or later. This server must have applied that revision. The caller must pass the view to views.leave.
 func (h *Hub) view(ctx context.Context, least uint64) (*view, error) {
 	if v, _ := h.views.join(least); v != nil {
 		return v, nil

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	// How often a quiet plain watch is told that it is current. It is promised that twice a second, and each pulse waits a little for its turn.
+	// plainPulse is how often a quiet plain watch is told that it is current. The promise is twice a second, and this leaves time for each pulse to
+	// wait for its turn.
 	plainPulse = 480 * time.Millisecond
 	// MaxViewStall is how long a watcher or a backup may hold a view of the store while the server waits for it to read.
 	MaxViewStall = time.Minute
@@ -49,23 +50,23 @@ type watcher struct {
 	end    context.CancelCauseFunc
 	news   mailbox.Bell
 
-	revision uint64        // It has been sent all up to here.
+	revision uint64        // The watcher has been sent every change up to this revision.
 	least    uint64        // It is told of no revision below this.
-	owed     time.Duration // For encodings that it was the first to want.
-	skipped  int           // Of the next batch, a packed watch has been sent so many changes.
+	owed     time.Duration // The time spent on encodings that this watcher was the first to want, and has yet to pay for.
+	skipped  int           // How many changes of the next batch a packed watch has been sent already.
 	made     int           // The bytes that were encoded for its next message,
 	unsent   int           // and for its last, which may still be in the server.
-	vouched  *confirmation // The last by which it was told that it is current.
+	vouched  *confirmation // The confirmation by which the watcher was last told that it is current.
 	pulseAt  time.Time
 
 	sending   sync.Mutex // The rest are shared with keepAlive.
 	admitAt   time.Time
 	described *pb.Description
-	within    string // Until it has been told.
+	within    string // The prefix that its certificate has narrowed the watch to, until the watcher has been told that.
 }
 
-// Narrowed takes a request whose prefix is what the caller's certificate leaves of the one asked for. It refuses to resume a stream
-// that was of other shards: the watcher would keep holders of which it hears no more, or lack some for good.
+// Narrowed checks a request whose prefix has been narrowed to what the caller's certificate allows. The argument asked is the prefix before that. It
+// refuses to resume a watch that covered other shards, since the watcher would keep holders of which it hears no more, or lack some for ever.
 func Narrowed(r *pb.WatchRequest, asked string) *pb.Refusal {
 	resumed, stated := r.GetWithin(), r.Within != nil || r.Packed
 	r.Within = nil
@@ -116,7 +117,8 @@ func pulseOf(r *pb.WatchRequest) time.Duration {
 	return timing.RouterPulse
 }
 
-// list sends the opening list. A packed one may be of any view from which the feed goes on, since changes are sent in the same form.
+// list sends the opening list. A packed list may come from any view that is recent enough for the feed to continue it, since lists and changes are
+// sent in the same form.
 func (w *watcher) list() error {
 	defer w.keepAlive()()
 	least := w.least
@@ -182,7 +184,7 @@ func (w *watcher) follow() error {
 	pulse := time.NewTimer(w.pulse)
 	defer pulse.Stop()
 	for {
-		c := w.hub.touch.latest.Load() // Before the feed is read, which therefore has its revision.
+		c := w.hub.touch.latest.Load() // This is loaded before the feed is read, so the feed has the confirmation's revision.
 		pieces, through, more, err := w.gather()
 		if err != nil {
 			return err
@@ -264,7 +266,8 @@ func (w *watcher) tell(pieces []piece, through uint64, c *confirmation) error {
 	return w.sendNews(pieces, through, c)
 }
 
-// mayVouch uses no confirmation twice, so a server that has lost touch falls silent at once.
+// mayVouch reports whether the watcher may be told that it is current. No confirmation is used twice, so a server that has lost touch with the leader
+// falls silent at once.
 func (w *watcher) mayVouch(c *confirmation, revision uint64) bool {
 	return c != w.vouched && w.hub.vouches(c, revision)
 }
@@ -286,7 +289,8 @@ func (w *watcher) sendNews(pieces []piece, through uint64, c *confirmation) erro
 	return w.deliver(pieces, &pb.WatchResponse{Revision: through, Unconfirmed: w.packed && !current})
 }
 
-// encoded charges the time and the memory to the watcher for which they are first spent.
+// encoded returns an encoding that all watchers share, and makes it if need be. The watcher that first wants an encoding is charged for its time and
+// memory.
 func (w *watcher) encoded(class budget.Class, of subject, encode func() encoding) encoding {
 	inTurn := func(work func()) error {
 		took, err := w.hub.Budget.Work(w.ctx, w.stream.Connection(), class, work)
@@ -301,7 +305,8 @@ func (w *watcher) encoded(class budget.Class, of subject, encode func() encoding
 	})
 }
 
-// deliver is send for what encoded has returned. Once a stream has taken a message, the one before has left.
+// deliver sends what encoded has returned. Once a stream has taken a message, the message before it has left the server, so its memory is no longer
+// charged.
 func (w *watcher) deliver(pieces []piece, own *pb.WatchResponse) error {
 	err := w.send(pieces, own)
 	w.stream.Hold(-w.unsent)

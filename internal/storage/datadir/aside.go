@@ -19,15 +19,15 @@ import (
 	"tenure/internal/storage/store"
 )
 
-// An aside is data that may no longer vote, and may yet be the only copy of what was acknowledged. Nothing
-// deletes one but DropAsides, and nothing changes one but Vouch.
+// An aside is data that has been set aside. It may never vote again, and yet may be the only copy of something that was acknowledged. Only DropAsides
+// deletes an aside, and only Vouch changes one.
 type aside struct {
 	*pb.Aside
 	// Its last proposal, committed or not: any of them may have been acknowledged.
 	last *wire.Proposal
-	// Without this, last is no bound on what could be got out of it.
+	// Whether all of it could be examined. If not, a recovery might find proposals after last.
 	surveyed bool
-	// Why the system would not read its identity, and the rest. Unlike damage, that may pass.
+	// The errors with which the system refused to read its identity, and its other files. Unlike damage, such errors may go away.
 	identityRefused, refused error
 }
 
@@ -40,7 +40,7 @@ func (a aside) heldBy(r state.Reader) (bool, error) {
 	case a.last != nil:
 		return state.Includes(r, a.last)
 	}
-	// It is as its cluster was founded, perhaps on a backup.
+	// The aside has no proposal, so it holds only what its cluster was founded on, which may be a backup.
 	cluster, err := state.ClusterID(r)
 	return cluster == a.ClusterId, err
 }
@@ -76,8 +76,8 @@ func (d *Dir) SetAside(reason string) error {
 	})
 }
 
-// DropAsides deletes those that the state is known to hold. A server calls it while it votes, from one
-// goroutine, and as a use of the store.
+// DropAsides deletes the asides whose contents are all known to be in the state. A server calls it while it is a voter, from one goroutine. It uses
+// the store, so it must not overlap an install.
 func (d *Dir) DropAsides() error {
 	var kept []aside
 	for _, a := range *d.asides.Load() {
@@ -96,7 +96,7 @@ func (d *Dir) DropAsides() error {
 	return nil
 }
 
-// HoldsNothing reports whether data that did not open is known to have neither a state nor an entry, as a spare's has not.
+// HoldsNothing reports whether data that failed to open is known to have no state and no log entry, like the data of a spare.
 func (d *Dir) HoldsNothing() bool {
 	if d.Log() != nil {
 		return false
@@ -178,8 +178,8 @@ func (d *Dir) findAsides() error {
 	return nil
 }
 
-// SurveyAgain has another look at those that cannot say whose they were because a read failed: the other voters may be waiting to
-// hear that. A server calls it while it has no state, from one goroutine.
+// SurveyAgain tries again to read the asides whose owner is unknown because a read failed. The other voters may be waiting to hear whose data that
+// was. A server calls it while it has no state, from one goroutine.
 func (d *Dir) SurveyAgain() {
 	asides := slices.Clone(*d.asides.Load())
 	for i, a := range asides {
@@ -203,8 +203,8 @@ func (d *dirFiles) readNote(name string) *wire.AsideNote {
 	return note
 }
 
-// survey finds how far an aside reaches. It cannot fail, since no aside may keep a server from starting.
-// What is damaged is beyond a recovery too, but a part that the system refused to read may hold anything.
+// survey finds whose data an aside was, and how far its log reaches. It returns no error, since an aside must not keep a server from starting. A
+// damaged part is ignored, because a recovery could not read it either. But a part that the system refused to read may hold anything.
 func (d *dirFiles) survey(name string) aside {
 	note := d.readNote(name)
 	a := aside{Aside: &pb.Aside{Directory: name, Reason: note.Reason, Copied: note.OnlyCopied}}

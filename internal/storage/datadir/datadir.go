@@ -11,7 +11,7 @@
 //	aside/  aside-2/   each an earlier data/ that was quarantined, kept until a cluster is known to hold it
 //	  note             why
 //	seed/              a restored backup, for a cluster to be founded on
-//	addresses.json     where the servers' names last led; package server keeps it, and can do without
+//	addresses.json     where the servers' names last led; package host keeps it, and can do without
 //	scratch/           checkpoints, things half made and things half deleted; emptied at each start
 //
 // Whatever must change at once is built under scratch/ and then renamed, and whatever must vanish at
@@ -73,7 +73,7 @@ type Dir struct {
 
 	quarantining sync.Mutex
 	verdict      atomic.Pointer[string]
-	onlyCopied   bool // The verdict is that of the seal.
+	onlyCopied   bool // The only thing wrong is that the seal shows the directory to be a copy.
 	onlyState    atomic.Bool
 	onlyDoubted  bool
 	damaged      chan struct{}
@@ -92,7 +92,7 @@ type dirFiles struct {
 // trusted Open still succeeds, and Quarantined says why. An error leaves the data as it was.
 func Open(d disk.Disk, path string) (*Dir, error) { return OpenWithSyncMarker(d, path, nil) }
 
-// OpenWithSyncMarker is Open, with a sync marker that may vouch for the data, or nil.
+// OpenWithSyncMarker is Open, with a sync marker that may show that the data has not been rolled back. The marker may be nil.
 func OpenWithSyncMarker(d disk.Disk, path string, syncMarker SyncMarker) (*Dir, error) {
 	dir, err := claim(d, path)
 	if err != nil {
@@ -104,7 +104,7 @@ func OpenWithSyncMarker(d disk.Disk, path string, syncMarker SyncMarker) (*Dir, 
 	dir.watch.syncMarker = cmp.Or[SyncMarker](syncMarker, ownMemory{})
 	err = dir.start()
 	if errors.Is(err, disk.ErrCorrupt) || dir.Doubt(err) {
-		// Only in memory: a directory that is a copy can still be vouched for.
+		// The verdict is not written to disk, since an operator may still vouch for a directory that is a copy.
 		dir.verdict.Store(new(err.Error()))
 		dir.onlyCopied = errors.Is(err, errCopied)
 		// Pebble repeats its complaints as it closes.
@@ -183,7 +183,8 @@ func (d *Dir) openData() error {
 	if err := checkWrites(log, file); err != nil {
 		return err
 	}
-	// Before anything is written. A start that failed halfway could otherwise make up the count for writes that were lost.
+	// This comes before any write. Otherwise the writes of a start that failed halfway could bring the count back up, and hide that earlier writes
+	// were lost.
 	if err := d.watch.begin(file, log.SyncedWrites()); err != nil {
 		return err
 	}

@@ -15,10 +15,10 @@ import (
 )
 
 const (
-	// Format is the least that this program marks a directory with. The mark then follows the cluster's version, and not
-	// the program's, so this number stays as it is.
+	// Format is the lowest format that this program marks a directory with. The mark then rises with the cluster's version, and not with the
+	// program's, so this number does not change between releases.
 	Format = 8
-	// Those from oldestFormat on are read too. The entries of its log have no links, and stay as they are until they are cut.
+	// Directories from oldestFormat on can be read too. The log entries of that format have no links, and stay as they are until they are cut.
 	oldestFormat = 5
 
 	formatPrefix = "tenure-format-"
@@ -143,8 +143,8 @@ func (d *Dir) upgrade(format int) error {
 	return nil
 }
 
-// follow marks the directory with its cluster's version. The log and the state may get there a moment sooner, and an earlier
-// program then stops at the entry, or at the state's configuration. It leaves a version that it does not know unmarked.
+// follow marks the directory with its cluster's version, unless this program does not know that version. The log and the state may reach the new
+// version a moment before the mark does. An earlier program then stops when it meets that entry, or the state's configuration.
 func (d *Dir) follow(config *pb.Configuration) error {
 	return d.upgrade(min(int(config.GetVersion()), wire.Version))
 }

@@ -12,7 +12,7 @@ import (
 // ErrOtherHistory means that Install or Mend has changed nothing, since this directory may have the only copy of what was acknowledged.
 var ErrOtherHistory = errors.New("this server has committed entries that the cluster's snapshot lacks")
 
-// A reach is how far a state has got. What cannot be read of it sets no mark.
+// A reach is how far a state has got. A part of the state that cannot be read is left at zero.
 type reach struct {
 	applied uint64
 	last    *wire.Proposal
@@ -36,7 +36,7 @@ func (d *dirFiles) reachAt(path string) reach {
 	return reachOf(s)
 }
 
-// lastProposal returns the last, up to an index, that the state or its log knows to be committed, or nil.
+// lastProposal returns the last proposal, up to an index, that the state or its log knows to be committed, or nil.
 func (r reach) lastProposal(log *raftlog.Log, through uint64) *wire.Proposal {
 	base, end := log.Bounds()
 	committed := max(r.applied, log.HardState().GetCommit())
@@ -53,7 +53,8 @@ func (r reach) lastProposal(log *raftlog.Log, through uint64) *wire.Proposal {
 	return r.last
 }
 
-// checkHistory refuses a store that lacks a proposal. To be further on is no proof that it has it: a majority may have been rolled back.
+// checkHistory refuses a staged store that lacks a committed proposal. A higher index does not prove that the store has it, since a majority may have
+// been rolled back.
 func (d *dirFiles) checkHistory(staged string, committed *wire.Proposal) error {
 	if committed == nil {
 		return nil

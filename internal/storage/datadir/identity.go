@@ -19,10 +19,9 @@ import (
 	"tenure/internal/storage/raftlog"
 )
 
-// A seal is what the file system knows of a file and no copy can keep. The identity file holds its
-// own, and is replaced by a new file twice a second. A copy made elsewhere is another file; a copy
-// written back over the original lands in a later file than the one that it describes. A reboot, a
-// change of owner and a rename leave both numbers alone.
+// A seal is a file's inode number and birth time, which no copy of the file can keep. The identity file contains its own seal, and is replaced by a
+// new file twice a second. So a copy that is made elsewhere does not match, because it is another file. Nor does a copy that is written back over the
+// original, because it lands in a later file than the one that it describes. A reboot, a change of owner and a rename leave both numbers alone.
 type seal struct {
 	inode  uint64
 	bornNs int64 // Zero if the file system does not say.
@@ -39,8 +38,8 @@ func sealOf(f vfs.File) (seal, error) {
 	return seal{}, nil
 }
 
-// matches gives the benefit of the doubt where there is no birth time. Such file systems may also
-// number their inodes afresh at each mount, and would quarantine a whole cluster after a power cut.
+// matches accepts any file if the seal was written on a file system that records no birth time. Such file systems may also number their inodes afresh
+// at each mount, and comparing those would quarantine a whole cluster after a power cut.
 func (written seal) matches(now seal) bool {
 	switch {
 	case written.bornNs == 0:
@@ -91,9 +90,10 @@ func (d *Dir) SaveIdentity(identity *wire.Identity) error {
 	return d.saveIdentity(proto.CloneOf(identity))
 }
 
-// Append is the log's, for a running server. A step that leaves a joint configuration is first noted beside the identity. Should
-// the data be set aside, the others stop waiting for this server only if it knew of no voters that they do not, and by then its log
-// may be unreadable. No other step needs that: until this one is committed, nothing is without a majority of the old voters.
+// Append appends to the log of a running server. If an entry leaves a joint configuration, Append first notes that beside the identity. The note
+// matters if the data is later set aside, when its log may be unreadable: the other servers stop waiting for this one only if it knew of no voters
+// that they do not know of. No other step of a reshape needs a note, because until this step is committed, every decision needs a majority of the old
+// voters.
 func (d *Dir) Append(hard *raftpb.HardState, entries []*raftpb.Entry, sync bool) error {
 	for i, e := range entries {
 		if leavesJoint(e) {
@@ -113,7 +113,8 @@ func leavesJoint(e *raftpb.Entry) bool {
 	return proto.Unmarshal(e.Data, &change) == nil && len(change.Changes) == 0
 }
 
-// noteStep holds up the log. So the note is the name of an empty file, which takes one sync and waits for no save of the identity.
+// noteStep records a step while the log waits. So the note is only the name of an empty file, which takes one sync, and does not wait for a save of
+// the identity.
 func (d *Dir) noteStep(config uint64) error {
 	last := d.steppedFrom.Load()
 	if config <= last {

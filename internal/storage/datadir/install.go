@@ -43,7 +43,7 @@ func (d *Dir) install(staged string) error {
 	return d.openState()
 }
 
-// prepare readies a staged store to take the place of one that has got so far, or deletes it.
+// prepare checks a staged store, and brings it at least as far as the outgoing one. It deletes a staged store that is unusable.
 func (d *Dir) prepare(staged string, log *raftlog.Log, outgoing reach) error {
 	head, err := d.vet(staged, log, outgoing.applied)
 	if err == nil {
@@ -63,9 +63,9 @@ func (d *Dir) prepare(staged string, log *raftlog.Log, outgoing reach) error {
 	return err
 }
 
-// vet refuses a store that is damaged, or that is older than the log's base: the entries between the
-// two would be lost, though this server may have acknowledged them. So would those that it has applied, if
-// the store is of another history than theirs.
+// vet refuses a staged store that is damaged, or that is older than the start of the log. The entries between the two would be lost, though this
+// server may have acknowledged them. It also refuses a store that is no further on than this server and whose last entry is not in the log, since that
+// store is of another history.
 func (d *Dir) vet(staged string, log *raftlog.Log, applied uint64) (*wire.Head, error) {
 	head, err := store.Inspect(d.disk, staged)
 	if err != nil {
@@ -98,8 +98,8 @@ func (d *Dir) checkCluster(staged string) error {
 	return err
 }
 
-// catchUp applies entries to a staged store, so that no install takes a state back. One that is fetched in place of
-// a damaged state is behind by as long as it took to come.
+// catchUp applies log entries to a staged store, so that no install takes the state backwards. A store that is fetched in place of a damaged one is
+// behind by as long as the download took.
 func (d *dirFiles) catchUp(staged string, log *raftlog.Log, next, last uint64) (err error) {
 	s, err := store.Open(d.disk, staged)
 	if err != nil {
@@ -122,14 +122,14 @@ func (d *dirFiles) catchUp(staged string, log *raftlog.Log, next, last uint64) (
 	return nil
 }
 
-// Mend is the way on from OnlyStateDamaged that keeps the id. It has fetch bring a state, at or after an index, into a directory, and
-// leaves that for the next Open to install. The Dir is then good only for Close, or for SetAside if Mend has failed.
+// Mend replaces a damaged state and keeps the id. It may be called when OnlyStateDamaged. It calls fetch to download a state that is at or after an
+// index, and leaves that for the next Open to install. Afterwards the Dir is good only for Close, or for SetAside if Mend has failed.
 //
 // It writes nothing to the log, so that the next Open can still judge whether that has been rolled back.
 func (d *Dir) Mend(fetch func(dir string, minIndex uint64) (staged string, err error)) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	_ = d.closeData() // It would repeat the damage.
+	_ = d.closeData() // Closing would only report the same damage again.
 	log, err := raftlog.OpenReadOnly(d.disk, d.path(dataDir, logDir))
 	if err != nil {
 		return err

@@ -15,8 +15,7 @@ import (
 	"tenure/internal/storage/store"
 )
 
-// Quarantined says why the data must not be used under its id again, or is empty. The way on from
-// there is SetAside, unless OnlyStateDamaged.
+// Quarantined says why the data must not be used under its id again, or is empty. The server must then call SetAside, or Mend if OnlyStateDamaged.
 func (d *Dir) Quarantined() string {
 	if reason := d.verdict.Load(); reason != nil {
 		return *reason
@@ -57,8 +56,8 @@ func (d *Dir) signalDamage() {
 // all that the server has promised, are then as good as ever, and Mend can save the id.
 func (d *Dir) OnlyStateDamaged() bool { return d.onlyState.Load() }
 
-// condemnState is Quarantine for damage that is known to be in the state's files. It is recorded among them, and so
-// goes when they do. If it cannot be, it is a verdict like any other.
+// condemnState is Quarantine for damage that is known to be in the state's files. The verdict is recorded among those files, so it goes when the state
+// is replaced. If it cannot be recorded, it counts against all of the data.
 func (d *Dir) condemnState(damage error) {
 	d.quarantining.Lock()
 	defer d.quarantining.Unlock()
@@ -78,8 +77,9 @@ func (d *Dir) condemnState(damage error) {
 	d.signalDamage()
 }
 
-// Doubt reports whether an error is of a bad sector in the data, which a second reading meets too. That is then the verdict, so that
-// Mend can be tried if it is in the state. But it is not recorded, and is not enough for SetAside: a volume may fail for a time under every server.
+// Doubt reports whether an error comes from a bad sector in the data, which a second read finds too. If so, the error becomes the verdict, so that
+// Mend can be tried if the sector is in the state. But this verdict is not written to disk, and is not reason enough for SetAside, because volumes may
+// fail for a time under every server at once.
 func (d *Dir) Doubt(err error) bool {
 	path := disk.BadSector(err)
 	if !strings.HasPrefix(path, d.path(dataDir)+"/") || disk.BadSector(d.readThrough(path)) == "" {

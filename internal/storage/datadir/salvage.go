@@ -32,8 +32,8 @@ type Remains struct {
 // SetAside reports whether the remains are of an earlier id than the server's last.
 func (r Remains) SetAside() bool { return r.Home != dataDir }
 
-// Salvage locks a directory and lends the Remains in one of its homes to use: data, or an aside. If home
-// is empty it takes the newest that has a state.
+// Salvage locks a directory, and calls use with the Remains in one of its homes. A home is data/ or an aside. If home is empty, Salvage takes the
+// newest one that has a state.
 func Salvage(d disk.Disk, path, home string, use func(Remains) error) error {
 	dir, err := claimExisting(d, path)
 	if err != nil {
@@ -127,7 +127,8 @@ func (d *dirFiles) copyStore(from, to string) error {
 	return nil
 }
 
-// makeDirForOwner lets the server delete what root leaves behind, if a recovery is killed. Only root can give a directory away, or needs to.
+// makeDirForOwner makes a directory that belongs to the data directory's owner. If root runs a recovery and that is killed, the server can then delete
+// what it left. Only root can give a directory away, or needs to.
 func (d *dirFiles) makeDirForOwner(path string) error {
 	root, err := d.disk.FS.Stat(d.root)
 	if err := errors.Join(err, d.disk.MakeDir(path)); err != nil {

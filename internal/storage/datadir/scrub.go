@@ -23,9 +23,9 @@ const (
 // Scrub reads the state's files over and over, slowly, and returns the first damage that it finds, or nil when ctx ends.
 // It is a use of the store.
 //
-// Damage that is found so quarantines nothing. No answer has rested on it, and the log and the votes are whole, so
-// the server may go on while it fetches another state. If it gave up its id, a scrub could end a cluster that is one short.
-// For that reason the log is not scrubbed: most of it will be cut without ever being read.
+// Damage that the scrub finds quarantines nothing. No answer has depended on it, and the log and the votes are whole, so the server may go on while it
+// fetches another state. If it gave up its id instead, a scrub could stop a cluster that has already lost a voter. The log is not scrubbed for the
+// same reason, and most of it will be cut without ever being read.
 func (d *Dir) Scrub(ctx context.Context) error {
 	hurried := false
 	pause := func(length time.Duration) bool {
@@ -56,7 +56,8 @@ func (d *Dir) Scrub(ctx context.Context) error {
 	return nil
 }
 
-// hurryScrub leaves the verdict to the scrub. A volume may fail for a moment under every server, and none must give up its state for that.
+// hurryScrub is told that a compaction could not read the state. It only starts the scrub early, and leaves the verdict to that. Volumes may fail for
+// a moment under every server, and no server should give up its state for that.
 func (d *Dir) hurryScrub(err error) {
 	select {
 	case d.unreadable <- struct{}{}:
@@ -65,7 +66,8 @@ func (d *Dir) hurryScrub(err error) {
 	}
 }
 
-// isRot counts a sector that cannot be read. That is no ground for a quarantine, but another state costs only its fetching.
+// isRot reports whether an error shows damage, including a sector that cannot be read. Such a sector would not justify a quarantine, but replacing the
+// state costs only a download.
 func isRot(err error) bool { return errors.Is(err, disk.ErrCorrupt) || errors.Is(err, syscall.EIO) }
 
 // scrubFiles makes one pass, unless pause reports false.

@@ -26,7 +26,7 @@ func (d *Dir) findSeed() error {
 	}
 	digest, err := d.readDigest()
 	if err != nil {
-		// Not a verdict: to carry on as a plain spare would invite founding an empty cluster.
+		// This is an error, and not a quarantine. If the server carried on as a plain spare, the operator might found an empty cluster on it.
 		return fmt.Errorf("the restored backup cannot be read, so restore it again into an empty directory: %v", err)
 	}
 	d.seed.Store(&digest)

@@ -9,7 +9,8 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// A SyncMarker keeps testimonies where a rollback of the volume does not reach. This file keeps the rules of package hosting for it.
+// A SyncMarker remembers how far a server's log had been synced, in a place that a rollback of the data's volume does not reach. What it remembers is
+// a hosting.Testimony. Package hosting has the rules for comparing that with the disk, and this file applies them.
 type SyncMarker interface {
 	// Recall returns the zero Testimony if it has none for an id.
 	Recall(id uint64) hosting.Testimony
@@ -17,7 +18,7 @@ type SyncMarker interface {
 	Record(id uint64, t hosting.Testimony) error
 }
 
-// ownMemory stands in for a sync marker, for as long as the process runs.
+// ownMemory is the sync marker of a server that has been given none. It remembers only while the process runs.
 type ownMemory map[uint64]hosting.Testimony
 
 func (m ownMemory) Recall(id uint64) hosting.Testimony { return m[id] }
@@ -27,7 +28,7 @@ func (m ownMemory) Record(id uint64, t hosting.Testimony) error {
 	return nil
 }
 
-// A watch is a sync marker's view of the data under its present id.
+// A watch keeps the sync marker up to date for the data's present id.
 type watch struct {
 	syncMarker SyncMarker
 
@@ -37,7 +38,8 @@ type watch struct {
 	vouched   bool
 }
 
-// begin is for data that is being opened. The number of this start must be saved with it before Testify.
+// begin compares data that is being opened with what the sync marker remembers. The number of this start must be saved with the data before Testify is
+// called.
 func (w *watch) begin(file *wire.IdentityFile, writes uint64) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -46,7 +48,7 @@ func (w *watch) begin(file *wire.IdentityFile, writes uint64) error {
 	return w.syncMarker.Record(w.id, w.testimony)
 }
 
-// end is for data that is being given up.
+// end erases what the sync marker remembers of data that is being given up.
 func (w *watch) end(id uint64) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -70,14 +72,14 @@ func (w *watch) amend(change func(*hosting.Testimony)) error {
 	return w.syncMarker.Record(w.id, w.testimony)
 }
 
-// Run returns the server's run, and whether a sync marker vouched for that when the data was opened.
+// Run returns the number of the server's run, and whether the sync marker vouched for the disk when the data was opened.
 func (d *Dir) Run() (run uint64, markerVouches bool) {
 	d.watch.mu.Lock()
 	defer d.watch.mu.Unlock()
 	return d.watch.testimony.Run, d.watch.vouched
 }
 
-// BeginRun tells the sync marker that the run has ended, and of the next. It waits for no disk.
+// BeginRun tells the sync marker that the last run has ended, and the number of the next. It waits for no disk.
 func (d *Dir) BeginRun(run uint64) error {
 	return d.watch.amend(func(t *hosting.Testimony) { t.Run = run })
 }
@@ -85,7 +87,7 @@ func (d *Dir) BeginRun(run uint64) error {
 // beginFirstRun is for an id that this process has drawn, and that has therefore promised nothing.
 func (d *Dir) beginFirstRun() error { return d.BeginRun(membership.FirstRun) }
 
-// Testify tells the sync marker of all that the log has synced. Nothing may be said of a sync until it has returned.
+// Testify tells the sync marker how many writes the log has synced. The replica must not hear of a sync until Testify has returned.
 func (d *Dir) Testify() error {
 	return d.watch.amend(func(t *hosting.Testimony) { t.Synced(d.Log().SyncedWrites()) })
 }

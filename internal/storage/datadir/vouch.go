@@ -52,8 +52,8 @@ func Vouch(d disk.Disk, path string) (*wire.Identity, error) {
 	return dir.reseal(dataDir)
 }
 
-// checkHoldsNoCopy refuses a folder that no server made. A copy to a path that is taken lands in such a folder, and what
-// is around it is then an earlier copy, which the operator does not mean to vouch for.
+// checkHoldsNoCopy refuses a data directory that contains a folder which no server made. If an operator copies a directory to a path that already
+// exists, the copy lands in such a folder. The files around it are then an earlier copy, which the operator does not mean to vouch for.
 func (d *dirFiles) checkHoldsNoCopy() error {
 	names, err := d.disk.FS.List(d.root)
 	if err != nil {
@@ -96,8 +96,8 @@ func (d *Dir) reseal(home string) (*wire.Identity, error) {
 	return file.Identity, d.writeIdentity(d.path(home), file)
 }
 
-// checkIsCopy refuses the very file that was last sealed, which a link or a bind mount can make look like a copy. The operator
-// would delete the only data. A rename looks the same, but whatever is refused here starts with no vouching.
+// checkIsCopy refuses to vouch for the very file that was last sealed. A link or a bind mount can make the original look like a copy, and the operator
+// would go on to delete the only data. A directory that was renamed is refused too, but that starts without any vouching.
 func (d *dirFiles) checkIsCopy(file *wire.IdentityFile) error {
 	now, err := d.presentSeal()
 	if written := (seal{file.Inode, file.BornNs}); err == nil && now.inode != 0 && now.inode == written.inode && written.matches(now) {

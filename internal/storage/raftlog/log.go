@@ -4,7 +4,7 @@
 // compacted: Trim drops whole tables from the front. Every byte is written twice, once to Pebble's
 // write-ahead log and once to a table, and nothing is kept in memory for each entry.
 //
-// Pebble can forget a file from the middle of its history without a word. view.go says how that is found out.
+// Pebble can lose a file from the middle of its history without reporting an error. view.go says how this package finds that out.
 //
 // One goroutine calls Append and Reset. Any may call the rest. Errors that are disk.ErrCorrupt
 // quarantine the directory; a failed write or sync ends the process, through disk.Disk.
@@ -35,13 +35,13 @@ type Log struct {
 	dir  string
 	mark uint64 // See notes.go.
 
-	// cutting is held while the base moves, and shared by whatever needs it to stay.
+	// cutting is locked while the base moves. Whatever needs the base to stay where it is takes a read lock.
 	cutting sync.RWMutex
 
 	mu     sync.Mutex // Guards the rest, and is never held while the disk works.
 	base   position
-	tail   tail // As written.
-	synced tail // As it would be after a loss of power, or later.
+	tail   tail // The tail that was last written.
+	synced tail // The tail that has been synced. A loss of power leaves this one, or a later one.
 }
 
 func options() *pebble.Options {
@@ -198,8 +198,8 @@ func (l *Log) Reset(to *wire.EntryID) error {
 	return l.cut(t.last)
 }
 
-// Trim cuts from the front of the log the synced entries that a retention in bytes does not keep, and
-// returns its base. It does not trouble the disk for less than an eighth of Keep.
+// Trim cuts from the front of the log the synced entries that the retention does not keep, and returns the new base. It does nothing if that would
+// free less than an eighth of Keep.
 func (l *Log) Trim(retention hosting.Retention) (*wire.EntryID, error) {
 	l.cutting.Lock()
 	defer l.cutting.Unlock()

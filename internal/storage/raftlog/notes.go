@@ -14,8 +14,8 @@ import (
 //
 //	mark (8) | synced writes (8) | checksum of both (4)
 //
-// Notes are found by searching for the mark, since damage may have hit the lengths that lead to them. The mark is a secret, or a
-// caller could store the likeness of a note and have a sound disk condemned.
+// Notes are found by searching for the mark, since damage may have hit the lengths that lead to them. The mark is a secret. Otherwise a caller could
+// store a value that looks like a note, and so have a sound disk condemned.
 const noteSize = 20
 
 // Mark has every later write leave a note. Append must not be running.
@@ -27,7 +27,8 @@ func note(mark, synced uint64) []byte {
 	return be.AppendUint32(b, crc32.ChecksumIEEE(b))
 }
 
-// NotedWrites returns how many writes a log that is not open is known to have synced, by its notes with that mark. Open deletes them.
+// NotedWrites returns how many writes a closed log is known to have synced, according to its notes with that mark. It must be called before Open,
+// which deletes the notes.
 func NotedWrites(d disk.Disk, dir string, mark uint64) (synced uint64, err error) {
 	if mark == 0 {
 		return 0, nil

@@ -7,8 +7,8 @@ import (
 	"strings"
 )
 
-// Probe syncs the file that Append writes to, and changes nothing. It hangs if that would. A file that cannot be found or opened
-// is no fault: Pebble may just have moved on from it.
+// Probe syncs the file that Append writes to, and changes nothing. So it hangs if an Append would hang. It is not an error if the file cannot be found
+// or opened, since Pebble may just have moved on to another.
 func (l *Log) Probe() error {
 	names, _ := l.disk.FS.List(l.dir)
 	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".log") })

@@ -104,7 +104,7 @@ func (l *Log) trusted(index uint64) (p position, err error) {
 	return p, err
 }
 
-// position reads that of an entry which must be there, and takes it at its word.
+// position reads the position of an entry which must be there. It does not check that the entry belongs to the log; trusted does.
 func (l *Log) position(index uint64) (position, error) {
 	value, closer, err := l.db.Get(entryKey(index))
 	if errors.Is(err, pebble.ErrNotFound) {
@@ -116,8 +116,8 @@ func (l *Log) position(index uint64) (position, error) {
 	return decodePosition(index, value)
 }
 
-// search returns the first index in [from, to) that is reached, or max(from, to) if none is. Every
-// entry after one that is reached must be so too.
+// search returns the first index in [from, to) for which reached is true, or max(from, to) if there is none. Once reached is true of an entry, it must
+// be true of every later one.
 func search(at func(uint64) (position, error), from, to uint64, reached func(position) bool) (uint64, error) {
 	for from < to {
 		p, err := at(from + (to-from)/2)

@@ -60,7 +60,7 @@ type position struct {
 	// prior is the last entry of the term before. If the log was reset in this entry's term, it is the base that
 	// it was reset to, and it is zero if the log was begun in that term in format 5.
 	prior    entryID
-	unlinked bool // The record is of format 5, and does not say.
+	unlinked bool // The record is of format 5, and so has no prior.
 }
 
 func (p position) next(e *raftpb.Entry) position {
@@ -132,7 +132,7 @@ func (t tail) encode() []byte {
 	return binary.BigEndian.AppendUint64(value, t.last.term)
 }
 
-// decodeTail leaves of the last entry's position all but its name, and if it is unlinked its term too.
+// decodeTail fills in only the index and the term of the last entry's position. A tail of format 5 does not have the term either.
 func decodeTail(index, write uint64, value []byte) (tail, error) {
 	if len(value) != tailSize && len(value) != unlinkedTailSize {
 		return tail{}, disk.Corruptf("the log's tail has %d bytes", len(value))

@@ -9,7 +9,7 @@ import (
 	"tenure/internal/storage/disk"
 )
 
-// Salvaged is what can be had of a log, from some entry on.
+// Salvaged is what can still be read of a log, from some entry on.
 type Salvaged struct {
 	// Entries are consecutive, and follow the one asked for.
 	Entries []*raftpb.Entry
@@ -36,7 +36,7 @@ func Salvage(d disk.Disk, dir string, after *wire.EntryID) (Salvaged, error) {
 		last = find{position: position{entryID: given}}
 	}
 	for {
-		// A commit index speaks only of the log that it was written with.
+		// A commit index is true only of the log that it was written with, so it counts only if its tail names this entry.
 		s.Commit = max(s.Commit, min(last.index, max(f.commits[last.entryID], f.commits[entryID{index: last.index}])))
 		next, found := f.entries[last.index+1]
 		if !found || !next.follows(last) {
@@ -85,8 +85,8 @@ func (f *finds) add(record disk.Sifted) {
 	}
 }
 
-// follows reports whether an entry was appended to another. One that was written earlier than the entry before it
-// was deleted when that was written.
+// follows reports whether an entry was appended after the given one. If it was written earlier than that one, then it belongs to a replaced part of
+// the log.
 func (f find) follows(before find) bool {
 	switch {
 	case f.order <= before.order:

@@ -11,9 +11,8 @@ import (
 
 // A view is the log at one moment, whatever is cut or replaced meanwhile.
 //
-// It does not believe that a record belongs to the log merely because it is there. Pebble takes damage to its
-// manifest for the end of that file, and an emptied write-ahead file for an empty one, and opens without those
-// writes but with later ones. What has then become of the log is one of these:
+// A view does not trust a record to belong to the log merely because it is there. Pebble takes damage to its manifest for the end of that file, and an
+// emptied write-ahead file for an empty one. It then opens without those writes, but with later ones. The lost writes were of one of these kinds:
 //
 //   - The lost writes were the last. SyncedWrites has fallen, and whoever kept a record of it can tell.
 //   - They added entries. There is a hole, which a read meets.
@@ -30,7 +29,7 @@ func (l *Log) look(use func(view) error) error {
 		return err
 	}
 	err = use(view{it})
-	// An iterator that has failed seems only to have ended, so its error outranks what was made of that.
+	// An iterator that has failed looks like one that has ended, so its error takes priority over whatever was concluded from that.
 	if failed := it.Close(); failed != nil {
 		return disk.Judge(failed)
 	}
@@ -84,7 +83,7 @@ func (v view) checkNewest(last tail) error {
 	return v.it.Error()
 }
 
-// position reads that of an entry which must be there, and takes it at its word.
+// position reads the position of an entry which must be there. It does not check that the entry belongs to the log; trusted does.
 func (v view) position(index uint64) (position, error) {
 	if k := entryKey(index); !v.it.SeekGE(k) || !slices.Equal(v.it.Key(), k) {
 		return position{}, disk.Corruptf("entry %d is missing from the log", index)
@@ -108,7 +107,7 @@ func (p position) checkTerm(term uint64) error {
 	return nil
 }
 
-// prior returns an entry's link. For one of format 5 there is only the word of the entries before it.
+// prior returns an entry's link. An entry of format 5 has none, so the link is worked out from the entries before it.
 func (v view) prior(p position) (entryID, error) {
 	if !p.unlinked {
 		return p.prior, nil

@@ -10,7 +10,8 @@ const (
 	// maxDoublings lets a source be silent for half a minute, and take 80 s over a checkpoint.
 	maxDoublings = 4
 
-	// A source that sends fairRate, in bytes a second, is not left: 2 GB then take 200 s. Nor is one that will be done in nearlyDone.
+	// The fetcher stays with a source that sends at least fairRate bytes a second, at which 2 GB take 200 s. It also stays with one that will finish
+	// within nearlyDone.
 	fairRate   = 10 << 20
 	nearlyDone = 10 * time.Second
 )
@@ -20,12 +21,12 @@ var (
 	errOutpaced   = errors.New("it is slow, and another may be quicker")
 )
 
-// A choice is which source a fetcher uses, and how long it bears with it. Each limit doubles each time
-// that it ends a source's turn, so that if every source is slow the fetcher still comes to stay with one.
+// A choice says which source a fetcher uses, and how long it waits for that source. A limit doubles each time that it ends a source's turn, so even if
+// every source is slow, the fetcher stays with one in the end.
 type choice struct {
 	sources []string
 	current int
-	// rates has what each source last sent in a second of waiting for it. One that has yet to list a checkpoint has none.
+	// rates has each source's latest speed, in bytes for each second spent waiting for it. A source that has not yet listed a checkpoint has no entry.
 	rates map[string]float64
 
 	// How many turns have ended in each way.

@@ -174,8 +174,8 @@ func (s *Source) release(k *kept) {
 	k.users--
 }
 
-// use records that a checkpoint has yielded a chunk. To be asked for is not enough to keep one: a fetcher
-// would ask for ever for one that cannot be read, and never be offered another.
+// use records that a chunk has been sent from a checkpoint, which keeps the checkpoint from being deleted. A request alone does not count. Otherwise a
+// fetcher could ask for ever for a checkpoint that cannot be read, and never be offered another.
 func (s *Source) use(k *kept) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -207,7 +207,8 @@ func (s *Source) make(minIndex uint64) (*kept, error) {
 	return k, nil
 }
 
-// untilJudged remembers a verdict on a file, and not a failure to reach one, which may pass.
+// untilJudged runs verify until that finds the file either sound or damaged, and then repeats the answer. Any other error is not remembered, since it
+// may go away.
 func untilJudged(verify func() error) func() error {
 	var mu sync.Mutex
 	var verdict error

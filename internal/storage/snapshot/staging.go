@@ -20,7 +20,7 @@ type staging struct {
 	checkpoint *wire.Checkpoint // Nil until a source has listed one.
 
 	position uint64   // Bytes that have arrived.
-	whole    int      // Files that have.
+	whole    int      // Files that have arrived whole.
 	partial  vfs.File // Open unless every file is whole.
 	missing  uint64   // What partial still lacks.
 }

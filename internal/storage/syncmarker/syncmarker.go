@@ -2,9 +2,9 @@
 //
 //	FOLDER/tenure-UID/ID:  start | next start | writes | run | half a SHA-256 of those, the id and the setting | half of one without the setting
 //
-// The setting is the kernel's boot, the machine's Generation and the mount of the data directory's volume. So a file vouches for nothing after a reboot, wherever
-// it was kept, nor once the volume has been unmounted, as it must be to go elsewhere or to have its blocks rolled back. It can then still show a disk to be old.
-// Nothing is ever synced.
+// The setting is the kernel's boot, the machine's Generation and the mount of the data directory's volume. So a file vouches for nothing after a
+// reboot, wherever it was kept. Nor does it once the volume has been unmounted, as it must be to move it or to roll its blocks back. In both cases the
+// file can still show that a disk is old. The file is never synced.
 package syncmarker
 
 import (
@@ -120,7 +120,7 @@ func sum(id uint64, body []byte, setting string) []byte {
 	return whole[:sha256.Size/2]
 }
 
-// Recall takes a file that is damaged, or of another length, for none.
+// Recall returns no testimony if the file is damaged or has the wrong length.
 func (f *Folder) Recall(id uint64) hosting.Testimony {
 	if info, err := f.root.Lstat(name(id)); err != nil || !info.Mode().IsRegular() {
 		return hosting.Testimony{}
@@ -141,7 +141,7 @@ func (f *Folder) Recall(id uint64) hosting.Testimony {
 	return t
 }
 
-// Record erases a testimony that it cannot replace. That costs a wait at the next start, and nothing now.
+// Record erases the old testimony if it cannot write the new one. That costs nothing now, and a wait for the other servers at the next start.
 func (f *Folder) Record(id uint64, t hosting.Testimony) error {
 	if t == (hosting.Testimony{}) {
 		return f.erase(id)

@@ -90,24 +90,24 @@ func (w *Watcher) Revisions() (all []uint64) {
 	return all
 }
 
-// A door is where clients come in.
-type door struct {
+// A port is where clients come in.
+type port struct {
 	listener         *bufconn.Listener
 	lists, describes atomic.Int64
 }
 
 // Lists is how many watches from revision 0 clients have asked for.
-func (s *Server) Lists() int { return int(s.door.lists.Load()) }
+func (s *Server) Lists() int { return int(s.port.lists.Load()) }
 
 // Describes is how often clients have asked the server to describe itself.
-func (s *Server) Describes() int { return int(s.door.describes.Load()) }
+func (s *Server) Describes() int { return int(s.port.describes.Load()) }
 
 func (s *Server) listen() {
-	s.door.listener = bufconn.Listen(64 << 10)
+	s.port.listener = bufconn.Listen(64 << 10)
 	g := grpc.NewServer()
 	pb.RegisterClusterServiceServer(g, clusterService{server: s})
 	pb.RegisterLeaseServiceServer(g, leaseService{server: s})
-	go g.Serve(s.door.listener)
+	go g.Serve(s.port.listener)
 	s.cluster.t.Cleanup(g.Stop)
 }
 
@@ -120,7 +120,7 @@ func (c *Cluster) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if i < 0 {
 		return nil, errors.New("connection refused")
 	}
-	conn, err := servers[i].door.listener.DialContext(ctx)
+	conn, err := servers[i].port.listener.DialContext(ctx)
 	return &cable{Conn: conn, server: servers[i]}, err
 }
 
@@ -147,7 +147,7 @@ type clusterService struct {
 }
 
 func (c clusterService) Describe(context.Context, *pb.DescribeRequest) (*pb.Description, error) {
-	c.server.door.describes.Add(1)
+	c.server.port.describes.Add(1)
 	d := c.server.describe()
 	d.ClockUs = watch.Clock()
 	return d, nil
@@ -160,7 +160,7 @@ type leaseService struct {
 
 func (l leaseService) Watch(r *pb.WatchRequest, stream pb.LeaseService_WatchServer) error {
 	if r.AfterRevision == 0 {
-		l.server.door.lists.Add(1)
+		l.server.port.lists.Add(1)
 	}
 	asked := r.Prefix
 	if fence := l.server.cluster.Fence.Load(); fence != nil {

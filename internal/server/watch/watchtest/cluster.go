@@ -66,7 +66,7 @@ type Server struct {
 
 	cluster *Cluster
 	budget  *budget.Budget
-	door    door
+	port    port
 
 	// Under the cluster's lock.
 	ailment Ailment

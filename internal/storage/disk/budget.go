@@ -9,17 +9,17 @@ import (
 
 // A Budget is how much of a disk goes to what is not the state. On a disk of 16 GiB or more, each part has its usual size.
 type Budget struct {
-	// Puts are refused rather than take this much, which is for leases, deletes and restarts. It holds what memory
-	// tables have yet to write, the write-ahead logs that a start turns into tables, and a compaction.
+	// Reserve is kept free for leases, deletes and restarts: puts are refused before they would use it. It has room for what memory tables have yet to
+	// write, for the write-ahead logs that a start turns into tables, and for a compaction.
 	Reserve int64
-	// At least the first stays of the log, and the second for a server that is falling behind; see hosting.Patience.
+	// At least KeptLog bytes of the log are kept, and LogSlack for a server that is falling behind. See hosting.Patience.
 	KeptLog, LogSlack int64
 	MemTable          int64
 	// Deleted values may stay in their file for this long.
 	GarbageAge time.Duration
 }
 
-// UsualBudget is for a disk that is large, or will not say.
+// UsualBudget is for a disk that is large, or does not report its size.
 var UsualBudget = Budget{
 	Reserve:  512 << 20,
 	KeptLog:  256 << 20, // A server that is away for half a minute needs no snapshot.
@@ -40,7 +40,7 @@ func BudgetFor(size int64) Budget {
 	b.KeptLog = min(b.KeptLog, size/16)
 	b.LogSlack = min(b.LogSlack, size/8)
 	b.MemTable = min(b.MemTable, max(size/64, 1<<20))
-	b.GarbageAge = min(b.GarbageAge, time.Duration(size>>20)*2*time.Millisecond) // In which 60 MB a second write an eighth of it.
+	b.GarbageAge = min(b.GarbageAge, time.Duration(size>>20)*2*time.Millisecond) // In that time, writes of 60 MB a second fill an eighth of the disk.
 	return b
 }
 

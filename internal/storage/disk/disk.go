@@ -25,8 +25,8 @@ func Corruptf(format string, args ...any) error {
 	return fmt.Errorf("%w: %w", ErrCorrupt, fmt.Errorf(format, args...))
 }
 
-// Judge marks an error from reading data as ErrCorrupt, unless the operating system refused
-// something. Pebble's own mark will not do: a manifest that does not parse goes without it.
+// Judge marks an error from reading data as ErrCorrupt, unless the operating system refused the read. A missing file counts as corruption. Pebble has
+// a mark of its own for corruption, but does not put it on a manifest that fails to parse.
 func Judge(err error) error {
 	var errno syscall.Errno
 	switch {
@@ -46,13 +46,14 @@ func BadSector(err error) (path string) {
 	return ""
 }
 
-// A Disk is a file system, and those who must hear when it fails.
+// A Disk is a file system, with the functions to call when it fails, and the settings of the stores on it.
 type Disk struct {
 	FS  vfs.FS
 	Log *slog.Logger
 	// Corrupt, if set, hears of damage that Pebble finds, even in work for which nobody waits.
 	Corrupt func(error)
-	// Unreadable, if set, hears of a bad sector that a compaction has met, or of damage on which no answer rests. That is then not fatal, and is tried again.
+	// Unreadable, if set, hears of a bad sector that a compaction has met, or of damage on which no answer depends. Such a failure then does not stop
+	// the server, and the work is tried again.
 	Unreadable func(error)
 	// Fatal, if set, takes the place of ending the process. It must not return.
 	Fatal func(error)

@@ -40,7 +40,7 @@ func (d Disk) SyncTree(dir string) error {
 	return err
 }
 
-// syncBelow passes over empty files, which are only names. To open and close one that is a lock would release it.
+// syncBelow skips empty files, which have nothing to sync. One of them is the directory's lock, and opening and closing that would release it.
 func (d Disk) syncBelow(dir string) error {
 	names, err := d.FS.List(dir)
 	if err != nil {
@@ -89,7 +89,7 @@ func (d Disk) MakeDir(dir string) error {
 	return d.SyncDir(parent)
 }
 
-// unlessForeign excuses a directory that we may not read, or that is mounted read-only. We made nothing there.
+// unlessForeign ignores the error from syncing a directory that we may not read, or that is mounted read-only. We cannot have created anything there.
 func unlessForeign(err error) error {
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL) {
 		return nil

@@ -80,8 +80,8 @@ const (
 	deletionRate = 256 << 20
 )
 
-// backgroundError stops the server where Pebble would try a failed flush again for ever.
-// To stop for a bad sector would be to stop at every start, since the same compaction would come first.
+// backgroundError stops the server where Pebble would retry a failed flush for ever. It does not stop for a bad sector: the same compaction would run
+// first after every restart, so the server would never stay up.
 func (d Disk) backgroundError(turn *compactions, err error) {
 	switch {
 	case pebble.IsCorruptionError(err) || errors.Is(err, ErrCorrupt):
@@ -173,7 +173,7 @@ func (p *pebbleFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error
 		f.Close()
 	}
 	if errors.Is(Judge(err), ErrCorrupt) {
-		err = Corruptf("%s: %v", path, err) // Only the text: the cause is what would set off the panic.
+		err = Corruptf("%s: %v", path, err) // Only the error's text is kept, since Pebble would panic at the error itself.
 		p.disk.corrupt(err)
 	}
 	return nil, err

@@ -164,8 +164,8 @@ func siftWriteAhead(f vfs.File, number uint32, use func(Sifted)) (refused error)
 	return refused
 }
 
-// nextChunk gives a kind of zero to one that is damaged, or is left from the file's use under an earlier number. It never
-// searches for a chunk, because a caller's value could hold the likeness of one: a wrong size costs the rest of the block.
+// nextChunk returns a kind of zero for a chunk that is damaged, or is left from when the file had an earlier number. It never searches for the start
+// of a chunk, because a caller's value could be made to look like one. So a wrong size loses the rest of the block.
 func nextChunk(block []byte, number uint32) (kind byte, payload, rest []byte) {
 	le := binary.LittleEndian
 	end := chunkHeaderSize + int(le.Uint16(block[4:]))

@@ -80,7 +80,7 @@ func (r *readAhead) ReadAt(p []byte, offset int64) (int, error) {
 	if rest := r.window[offset-r.from:]; len(rest) >= len(p) {
 		return copy(p, rest), nil
 	}
-	return r.File.ReadAt(p, offset) // Which says what is wrong with these very bytes.
+	return r.File.ReadAt(p, offset) // Reading only the bytes that were asked for shows whether the fault is in them.
 }
 
 // A borrowed file is one that Pebble's readers must not close.

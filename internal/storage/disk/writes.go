@@ -2,10 +2,11 @@ package disk
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
-// Pebble answers some failed writes with a panic that does not say what has failed: those that begin a write-ahead file, and those of a
-// file of values. So we see to them before it hears.
+// Pebble panics at some failed writes without saying what has failed: those that begin a write-ahead file, and those to a file of values. So this file
+// handles such failures before Pebble hears of them.
 
-// written takes the outcome of a write. One in a checkpoint, or as the database opens, has a caller to be told.
+// written handles the outcome of a write. A failure is fatal, unless it is in a checkpoint or the database is still opening. In those cases there is a
+// caller to return it to.
 func (p *pebbleFS) written(path string, err error) error {
 	switch {
 	case err == nil:
@@ -59,7 +60,8 @@ func (f watchedFile) SyncTo(length int64) (bool, error) {
 	return full, f.fs.written(f.path, err)
 }
 
-// A valuesFile names a sector that cannot be read. If a rewrite meets one that it has just verified, Pebble panics without doing so.
+// A valuesFile reports which file has a sector that cannot be read. If a rewrite meets such a sector just after the file was verified, Pebble panics
+// without naming the file.
 type valuesFile struct {
 	vfs.File
 	disk *Disk

@@ -36,10 +36,11 @@ func (s *Store) drainFor(from, to []byte) error {
 type reader struct {
 	store *Store
 	from  pebble.Reader
-	aside bool // No answer rests on what it reads.
+	aside bool // No answer to a caller depends on what it reads, as with a digest.
 }
 
-// read leaves damage that only such a reader meets to the scrub. To report it would take the server down, and it may be needed for a majority.
+// read runs f. If no answer depends on this reader, damage that it meets is left for the scrub to deal with. Reporting the damage would take the
+// server down, and the server may be needed for a majority.
 func (r reader) read(f func() error) error {
 	if !r.aside {
 		return r.store.use(f)
@@ -91,7 +92,7 @@ func (r reader) Scan(from, to []byte, visit func(key, value []byte) bool) error 
 type View struct {
 	reader
 	snapshot *pebble.Snapshot
-	inUse    sync.RWMutex // Shared by its reads, because Pebble panics at one of a closed snapshot.
+	inUse    sync.RWMutex // Each read holds a read lock, because Pebble panics if a closed snapshot is read.
 }
 
 // View returns a view of the latest update.
@@ -100,8 +101,9 @@ func (s *Store) View() *View {
 	return s.prepareView(false)()
 }
 
-// PrepareView is View for a caller that must not wait for Pebble. It fixes the moment, and returns what does the rest, which must
-// be called soon. It returns nil if Pebble is still taking earlier updates. Its reads return damage, and do not report it to the disk.
+// PrepareView is View for a caller that must not wait for Pebble. It fixes the moment that the view will show, and returns a function that opens the
+// view, which must be called soon. It returns nil if Pebble is still taking earlier updates. The view's reads return any damage that they meet, and do
+// not report it to the disk.
 func (s *Store) PrepareView() (open func() *View) {
 	if !s.buffer.committing.TryLock() {
 		return nil
@@ -196,7 +198,7 @@ func (w *writer) Set(key, value []byte) {
 func (w *writer) Delete(key []byte) { w.changes.delete(key) }
 
 func (w *writer) Get(key []byte) ([]byte, bool, error) {
-	w.changes.index() // Most updates are never read, and are spared it.
+	w.changes.index() // The index is built only now, since most updates are never read.
 	if c := w.changes.last(key); c != nil {
 		return c.copyOfValue(), !c.deletes(), nil
 	}

@@ -9,10 +9,11 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// A buffer is full when its changes weigh as much as so many memory tables. That holds the expiries and the grants of a third of the largest fleet.
+// A buffer is full when its changes weigh as much as this many memory tables. That is enough for the expiries and the grants of a third of the largest
+// fleet.
 const bufferTables = 4
 
-// weight counts a long value thrice. Pebble's work goes by the number of keys, so memory buys less when it holds those.
+// weight counts a long value three times. Pebble's work depends on the number of keys, so memory that holds long values saves it less work.
 func (c change) weight() int {
 	if len(c.value()) >= minSeparatedValue {
 		return 3 * len(c)
@@ -40,7 +41,7 @@ type buffer struct {
 
 	mu     sync.RWMutex
 	open   changes
-	weight int     // Of all that was added to open, overwritten or not.
+	weight int     // The weight of all that has been added to open, even if it has been overwritten since.
 	sealed changes // Older than open, and newer than Pebble's.
 	stems  struct{ open, sealed *stems }
 	err    error // A commit has failed, and so none may follow it.
@@ -96,7 +97,8 @@ func (b *buffer) peek(key []byte, see func(change)) (changed bool) {
 	return c != nil
 }
 
-// ahead returns how many keys must go to Pebble before it is current in [from, to). That is all of them, or none.
+// ahead returns how many keys must go to Pebble before Pebble is up to date in [from, to). Since the buffer is committed whole, that is either all of
+// its keys or none.
 func (b *buffer) ahead(from, to []byte) int {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
@@ -120,7 +122,7 @@ func (b *buffer) failure() error {
 	return b.err
 }
 
-// seal waits for the last commit, and reports whether there is anything for another, which must then follow.
+// seal waits for the last commit, and reports whether there are changes for another. If there are, the caller must commit them.
 func (b *buffer) seal() bool {
 	b.committing.Lock()
 	sealed := b.sealHeld()

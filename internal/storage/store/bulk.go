@@ -19,7 +19,7 @@ const windowBytes = 8 << 20
 // BulkBytes is about the most memory that a bulk scan holds.
 const BulkBytes = 2 * windowBytes
 
-// Bulk is the store for one who reads a large part of it.
+// Bulk returns a reader that is fast for scanning a large part of the store.
 func (s *Store) Bulk() state.Reader { return bulkStore{s} }
 
 type bulkStore struct{ *Store }
@@ -81,7 +81,7 @@ type window struct {
 	order   []uint64 // Each is a file's id, and in its lower half a place in apart.
 }
 
-// A valueApart is one that has yet to be fetched from its file.
+// A valueApart is a value that is kept in a separate file, and has yet to be fetched from it.
 type valueApart struct {
 	handle  []byte
 	fetcher pebble.LazyFetcher

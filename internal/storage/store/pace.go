@@ -2,8 +2,8 @@ package store
 
 import "sync"
 
-// Pebble makes room only when a flush ends, which on a busy disk takes seconds. A store that stood still until then could not be told from
-// one whose disk has hung, and its server would be deposed. So while the buffer is full, updates go on in step with what Pebble writes.
+// Pebble makes room only when a flush ends, which on a busy disk takes seconds. If the store took no update until then, it would look as if its disk
+// had hung, and its server would lose the leadership. So while the buffer is full, updates go on slowly, in step with what Pebble writes.
 
 // writtenPerByte is how much Pebble must write for each byte that a full buffer takes. A flush and the compaction beside it
 // write at most about four buffers, so the buffer seldom reaches twice its size, at which it does stand still.

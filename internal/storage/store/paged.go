@@ -18,13 +18,14 @@ const leastKeys = 16
 // manyKeys take about a tenth of a second to go from the buffer to Pebble, which a scan must wait for. Only a storm leaves more.
 const manyKeys = 200_000
 
-// ErrBusy is what Paged says in place of waiting for that, which could pass for a stalled disk. It lasts a moment.
+// ErrBusy is what Paged returns when it would have to wait long for the buffer to reach Pebble, which could look like a stalled disk. The condition
+// lasts only a moment.
 var ErrBusy = errors.New("the store is taking in a burst of changes")
 
-// Paged is the store for callers' lists. Each Scan, which needs an upper bound, ends with state.Unfinished once it has taken so long.
+// Paged returns a reader for callers' lists. Each Scan needs an upper bound, and ends with state.Unfinished once it has taken the given time.
 //
-// To bound what a list returns is not enough. Pebble steps over every key that has been deleted and not yet compacted, and each
-// value may be in a file of its own.
+// It is not enough to bound how much a list returns. Pebble steps over every key that has been deleted and not yet compacted, and each value may be in
+// a file of its own.
 func (s *Store) Paged(within time.Duration) state.Reader { return pagedStore{s, within} }
 
 type pagedStore struct {
@@ -93,8 +94,8 @@ func (r reader) scanWithin(within time.Duration, from, to []byte, visit func(key
 	})
 }
 
-// A budget stops an iterator in the middle of a run of deleted keys, for which Pebble has no call. But it shows SkipPoint each
-// key, deleted or not, having first compared that with the limit. So to lower the limit there makes that key the last.
+// A budget stops an iterator in the middle of a run of deleted keys. Pebble has no call for that. But it passes each key to SkipPoint, deleted or not,
+// after comparing the key with the iterator's limit. So lowering the limit from within SkipPoint makes that key the last.
 type budget struct {
 	ends  time.Time
 	keys  int
@@ -102,7 +103,7 @@ type budget struct {
 	last  []byte
 }
 
-// pass never has a key skipped.
+// pass is the iterator's SkipPoint. It never skips a key.
 func (b *budget) pass(key []byte) (skip bool) {
 	b.keys++
 	if b.keys >= leastKeys && time.Until(b.ends) <= 0 {

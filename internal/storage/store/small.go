@@ -12,8 +12,8 @@ import (
 // ErrTooLarge is what Small says in place of reading a value.
 var ErrTooLarge = errors.New("the value is too large")
 
-// Small is the store for a caller who has no use for a value of more than so many bytes. Its Get finds the size first, which Pebble
-// keeps with the key.
+// Small returns a reader for a caller that has no use for a value larger than the given size. Its Get first looks at the size, which Pebble keeps with
+// the key, and returns ErrTooLarge without reading such a value.
 func (s *Store) Small(bytes int) state.Reader { return smallStore{s, bytes} }
 
 type smallStore struct {

@@ -8,8 +8,8 @@ import (
 	"slices"
 )
 
-// To compare two keys is to miss the cache twice, and a storm's would be compared twenty times each. So they are sorted by radix,
-// on eight bytes at a time that are kept beside their places.
+// Comparing two keys misses the CPU's cache twice, and in a storm each key would be compared twenty times. So the keys are sorted by radix, eight
+// bytes at a time, and those bytes are kept in the items that are sorted.
 
 type sortItem struct {
 	word uint64

@@ -5,7 +5,7 @@ import "context"
 // A Footprint is how much of the disk a store takes, without the files that it is about to delete.
 type Footprint struct {
 	Bytes int64
-	// Of those, the tables, which Compact writes again; and the values that no table refers to any more.
+	// Tables is the part of Bytes that Compact writes again. Garbage is the part in values that no table refers to any more.
 	Tables, Garbage int64
 }
 

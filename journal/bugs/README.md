@@ -57,6 +57,7 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 
 | bug | what went wrong | now |
 |---|---|---|
+| [leader-stays-behind](leader-stays-behind.md) | a slow leader never finished a zone's failover | fixed |
 | [stuck-shard-is-not-listed](stuck-shard-is-not-listed.md) | a shard that waited for an operator's word was in no list | fixed |
 | [second-flag-is-dropped](second-flag-is-dropped.md) | three commands succeeded though they had dropped a part of what was typed | fixed |
 | [busy-node-misses-a-notice](busy-node-misses-a-notice.md) | a node that always had an acquire in the log was never told again | fixed |

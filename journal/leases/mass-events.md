@@ -51,4 +51,4 @@ The loop is full from the first registration to the last grant: about 4 s for re
 ## On slower machines
 
 In [run 87](../runs/thousand-machines.md#the-lost-zone) planning had not finished when the leases ended, so most of a second went on reviewing shards that had no auction yet. It begins only at the suspicion, about a second before the expiry.
-To begin it at the first missed heartbeat would give it twice the time. That was not tried.
+To begin it at the first missed heartbeat would give it twice the time. That was not tried. The review was mostly of shards whose holders had not been suspected at all: see [leader-stays-behind](../bugs/leader-stays-behind.md).

@@ -33,3 +33,19 @@ only its source is free of it. The same file holds the order of the folders at t
 
 The planted bugs that quote the server needed new paths, and three needed a capital letter. Two tests of the host had reached it through a session. They now put calls
 in the inbox, and read the replies from a stub of the frontend. The tests of the API that need a loop run a real host.
+
+The speed was not measured before and after. By reading, each call has one more pointer to follow, and each turn of the loop makes about six calls through an interface.
+
+## What else was written twice, and what only looked so
+
+Seven copies of a sleep that a context can end became `delay.Sleep`. Eleven constants went, each because another had the same value and the same meaning.
+Many more share a value, such as one second, and mean different things. Merging those would tie together what should be tuned apart, so they stay.
+
+The budget's queue and pace, and the client's retries, already used `backpressure.Fair`, `Pacer` and `Backoff`. These look alike and stay, since merging them would change what they do:
+
+| | why it is not the common one |
+|---|---|
+| `callers.rota` | It orders by cost so far, so that a quiet connection goes first. `Fair` would make it wait for a round. |
+| `callers.bucket` | It takes no lock and reads no clock until it is empty, and its rate changes with the number of callers. |
+| `store.pace` | It earns by the bytes that Pebble writes, and not by time. |
+| the doublings in `snapshot.choice` and in the client's watches and release lists | They lengthen a timeout, and are not a wait between attempts. |

@@ -14,7 +14,8 @@ databases() { "$out/bin/databases" faults "$1" --program "$out/bin/tenure" --see
 lab() { unshare --net sh -c 'ip link set lo up; exec "$@"' sh "$2" run --seed "$seed" --out "$out/$1" "${@:3}"; }
 
 check_audit() { "$out/bin/audit" -tenure "$out/bin/tenure" -seed "$seed" -out "$out/audit"; }
-check_redis() { databases redis --orders; }
+check_redis() { databases redis; }
+check_orders() { databases redis --orders --only can-stop,never-zone,accept-loss,restore; }
 check_postgres() { databases postgres; }
 check_mariadb() { databases mariadb; }
 check_quorum() { lab quorum "$out/bin/tenure-lab" workloads/every-fault.yaml --positions quorum; }
@@ -45,7 +46,7 @@ run() {
 	fi
 }
 
-all='audit redis postgres mariadb quorum failsafe formats upgrade'
+all='audit redis orders postgres mariadb quorum failsafe formats upgrade'
 wanted=${*:2}
 wanted=${wanted:-$all}
 for name in $wanted; do
@@ -68,8 +69,8 @@ on() {
 }
 (on 0 6; run audit; run formats) &
 (on 6 6; run quorum; run failsafe; run upgrade) &
-for database in redis postgres mariadb; do
-	(on 12 4; run $database) &
+for name in redis orders postgres mariadb; do
+	(on 12 4; run $name) &
 done
 wait
 rm -r "$out/bin" "$out/released"

@@ -18,9 +18,9 @@ git config --global user.email test@example.test
 
 # eventually PATTERN COMMAND... waits until the command prints that.
 eventually() {
-	local deadline=$((SECONDS + 30))
-	until [[ $("${@:2}" 2>&1 || true) =~ $1 ]]; do
-		((SECONDS < deadline)) || { echo "gave up waiting for \"$1\" from ${*:2}"; return 1; }
+	local deadline=$((SECONDS + 30)) printed
+	until printed=$("${@:2}" 2>&1 || true) && [[ $printed =~ $1 ]]; do
+		((SECONDS < deadline)) || { echo "gave up waiting for \"$1\" from ${*:2}, which printed: $printed"; return 1; }
 		sleep 0.1
 	done
 }
@@ -44,7 +44,7 @@ fails_over() {
 	kill -KILL $first
 	eventually leading cat b.log
 	tenure backup . --keep 1 >backup.log
-	eventually ^healthy tenure health
+	eventually ^healthy tenure health --only-servers # The shard has lost a replica.
 	kill $(jobs -pr)
 	wait
 	echo "ok after $SECONDS s: $1"

@@ -114,3 +114,20 @@ func TestAWrongAnswerOfCanStopIsNoticed(t *testing.T) {
 		}
 	}
 }
+
+func TestAKnownPositionThatABackupLostIsNoticed(t *testing.T) {
+	const known = `{"known_position":"70","known_epoch":"19"}`
+	for _, c := range []struct {
+		before, after string
+		sound         bool
+	}{
+		{known, known, true},
+		{known, `{"known_position":"60","known_epoch":"19"}`, false},
+		{known, `{"known_position":"70"}`, false},
+		{`{}`, `{}`, false},
+	} {
+		if err := sameKnownPosition([]byte(c.before), []byte(c.after)); (err == nil) != c.sound {
+			t.Errorf("from %s to %s: %v", c.before, c.after, err)
+		}
+	}
+}

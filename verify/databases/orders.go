@@ -16,7 +16,8 @@ import (
 	"tenure/verify/rig"
 )
 
-// orders are stories in which an operator takes part. Each is judged by what the databases then do, and not by what Tenure says of them.
+// orders are stories in which an operator takes part. They are off by default, since the restore alone takes 90 s.
+// See journal/proof/promises-checked.md.
 var orders = map[string]func(blow) error{
 	"can-stop":    blow.stopWhatMayStop,
 	"never-zone":  blow.forbidAZone,
@@ -135,14 +136,18 @@ func (b blow) acceptALoss() error {
 // confirmed writes comes back at first. Nothing but the backup can tell the new cluster to wait for another.
 func (b blow) restoreBesideALaggard() error {
 	t, backup, began := b.tenure(), filepath.Join(b.dir, "backup"), time.Now()
-	var known []byte
+	described := func() []byte {
+		printed, _ := t.command(b.ctx, "lease", "get", b.primary.name, "--json").Output() // It is empty after an error.
+		return printed
+	}
+	var before []byte
 	return inOrder(
 		func() error { return t.ask(b.ctx, "lease", "move", b.standby.name, b.standby.machine.name) }, // That leaves a known position.
 		func() error { return b.mend(b.ctx) },
 		func() error {
 			return b.withThirdLacking(func() error { return lose(b.primary.machine, b.standby.machine) })
 		},
-		func() error { known = t.knownPosition(b); return t.ask(b.ctx, "backup", backup) },
+		func() error { before = described(); return t.ask(b.ctx, "backup", backup) },
 		func() error { return lose(slices.Concat(b.coordinators, b.machines)...) },
 		func() error { return t.restore(b, backup) },
 		b.third.machine.reconnect, b.third.machine.boot,
@@ -150,20 +155,19 @@ func (b blow) restoreBesideALaggard() error {
 			time.Sleep(embargo + replicaWait)
 			return keptBack(b.app.spells(b.third.shard), b.third, began)
 		},
-		func() error {
-			if restored := t.knownPosition(b); len(known) == 0 || !bytes.Equal(restored, known) {
-				return fmt.Errorf("the backup was taken with %q, and the new cluster has %q", known, restored)
-			}
-			return nil
-		},
+		func() error { return sameKnownPosition(before, described()) },
 	)
 }
 
 var knownPosition = regexp.MustCompile(`"known_(position|epoch)":\s*"?\d+`)
 
-func (t *tenure) knownPosition(b blow) []byte {
-	printed, _ := t.command(b.ctx, "lease", "get", b.primary.name, "--json").Output() // It is empty after an error.
-	return bytes.Join(knownPosition.FindAll(printed, -1), []byte(" "))
+// sameKnownPosition compares two answers of `tenure lease get --json`.
+func sameKnownPosition(before, after []byte) error {
+	was, is := knownPosition.FindAll(before, -1), knownPosition.FindAll(after, -1)
+	if len(was) == 0 || !slices.EqualFunc(was, is, bytes.Equal) {
+		return fmt.Errorf("the backup was taken with %s, and the new cluster has %s", was, is)
+	}
+	return nil
 }
 
 // restore needs every machine to be stopped.

@@ -20,9 +20,10 @@ check_postgres() { databases postgres; }
 check_mariadb() { databases mariadb; }
 check_quorum() { lab quorum "$out/bin/tenure-lab" workloads/every-fault.yaml --positions quorum; }
 
-# Nothing is handed over, since an outage rightly stops a lease that is too new to have sponsors, and the lab would call that lost.
+# An outage rightly stops a lease that is too new to have sponsors, or has one that died in the last 10 s, and the lab would call that lost.
+# So nothing is handed over, and the outage comes once the nodes are back.
 check_failsafe() {
-	sed 's/^handovers_per_s:.*/handovers_per_s: 0/' workloads/every-fault.yaml >"$out/failsafe.yaml"
+	sed 's/^handovers_per_s:.*/handovers_per_s: 0/; /id: outage/s/delay_s: 1,/delay_s: 15,/' workloads/every-fault.yaml >"$out/failsafe.yaml"
 	lab failsafe "$out/bin/tenure-lab" "$out/failsafe.yaml" --positions quorum --failsafe --style riding
 }
 

@@ -1,6 +1,6 @@
 # late-refusal-of-a-read: a Go client's call was refused only after more than 2 s
 
-**Fixed.** Found by a tester who had not written the code. In three [records](../../docs/evidence/promises.md) a read ended with `OVERLOADED` after 2.3 to 2.6 s: in a storm of faults, with every server throttled, and beside a
+**Fixed.** Found by a tester who had not written the code. In three [records](../runs/promises-earlier.md) a read ended with `OVERLOADED` after 2.3 to 2.6 s: in a storm of faults, with every server throttled, and beside a
 link that lost large packets. Another tester saw it with syncs of 2 s. By reading, it had siblings. While heartbeats were answered, a write, an acquire, a stand or a release kept its caller for up to 10 s. And a call on a `Conn` with no deadline never ended in an outage, and
 one with a deadline had no hint unless a server had given it one.
 

@@ -52,5 +52,5 @@ We read what was recorded of each. Only the power cuts were run again; the rest 
 | [the audit's](../runs/audit.md) (l), (n) and 9203 | A lease that lapsed, refusals that came late, and a share of traffic. No check of an answer failed |
 | the audit's 9206 | Explained: a stopped server died of `SIGHUP`, and the script then took away the majority |
 | [runs 21, 27 and 29](../runs/machines-runs-1-29.md), run 41, campaign run 2200027, and the waits of `follower-lost`, the riding run, the lossy leader and the hostile clusters | Waits and lapses. See [full-size-waits](../bugs/full-size-waits.md) |
-| eight rare waits of 2.2 to 3.4 s in the first check of the promises, a lease of 3 s that lapsed under a quota, and a revoked one that lasted 3 s too long | Time only. None was reduced to a script. The check [has been repeated](../../docs/evidence/promises.md) on later code |
+| eight rare waits of 2.2 to 3.4 s in the first check of the promises, a lease of 3 s that lapsed under a quota, and a revoked one that lasted 3 s too long | Time only. None was reduced to a script. The check [has been repeated](../runs/promises-earlier.md) on later code |
 | elections with no fault: past the knee, at 3,750,000 renewals, in a long reading back, and on a swamped machine | An election costs time. They resemble [overload-elects](../bugs/overload-elects.md) and [slow-list-deposes](../bugs/slow-list-deposes.md) |

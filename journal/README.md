@@ -220,6 +220,7 @@ Older entries use older names: *desk* is now the dispatcher, *office* the leader
 | [untraced-reports](proof/untraced-reports.md) | reports that nobody has traced | a record |  |
 | [each-search](proof/each-search.md) | the faults and rules of each search, and its long runs | a record |  |
 | [known-issues-in-detail](proof/known-issues-in-detail.md) | the open bugs, with all their figures and conditions | a record |  |
+| [promises-checked](proof/promises-checked.md) | each promise of version 10, the record that checks it, and the runs | a record |  |
 | [promises-code-and-tests](proof/promises-code-and-tests.md) | all the code and tests behind each promise | a record |  |
 
 ### Runs
@@ -238,6 +239,7 @@ Older entries use older names: *desk* is now the dispatcher, *office* the leader
 | [one-machine](runs/one-machine.md) | every measurement on one machine, against its target | a record |  |
 | [one-machine-earlier](runs/one-machine-earlier.md) | an earlier version, beside etcd | a record |  |
 | [real-machines-in-short](runs/real-machines-in-short.md) | the latest run of each story on many machines | a record |  |
+| [promises-earlier](runs/promises-earlier.md) | the list of the older promises, and the verdicts of earlier commits | a record |  |
 | [audit](runs/audit.md) | each check of the audit, and its runs | a record |  |
 | [etcd-api](runs/etcd-api.md) | other projects' suites, and the speed of etcd's API | a record |  |
 | [databases](runs/databases.md) | the drivers on real databases | a record |  |

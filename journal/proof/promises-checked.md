@@ -44,7 +44,7 @@ What is new since f716d47a. *Added* marks a check that no outside record had bef
 
 - **The audit knows nothing of version 10.** It has no epoch, quorum, sponsor, policy or backup. It was left alone, since the lab and the rig have replicas to judge those by.
 - **The rig could not see two primaries under a quorum.** It compared only confirmed writes, and an old primary confirms none once its standbys have left it. It now asks every database for its role each 50 ms.
-- **The rig only printed how long writes stopped in an outage,** so a failsafe that did nothing would have passed.
+- **The rig only printed how long writes stopped in an outage,** so a failsafe that kept no holder leading would have passed.
 
 Each new check has a doctored record in `verify/databases/application_test.go`. Three bugs were also planted in the servers, by hand:
 
@@ -63,7 +63,7 @@ Every run is listed. `verify/promises/run.sh SEED CHECK` repeats one. It has not
 | check | seed | verdict |
 |---|---|---|
 | the audit | 750109 | **failed** two checks of time, in 658,421 calls and 39,000 grants. The other 64 passed |
-AUDIT2
+| the audit | 750111 | passed, with 757,291 calls and 40,977 grants. That does not undo the run above |
 | the lab, `every-fault.yaml` with a quorum | 750103 | passed. The longest wait was 1.2 s, and no lease or write was lost |
 | the same with the failsafe | 750105 | **void,** since the lab fell behind. No wrong answer. Waits reached 4 s, and 3 leases lapsed |
 | the same with no handovers | 750110 | **failed:** 803 leases lapsed. No wrong answer |
@@ -96,5 +96,8 @@ Three `tenure hold` of f716d47a were tried by hand. Their holder kept its token 
 
 ## Installing
 
-README
-PACKAGING
+From a clean clone, `go run ./cmd/tenure dev` and `make build` worked.
+
+`verify/packaging/run.sh` failed at first. It waited for `tenure health` to say `healthy` after it had killed one of a shard's two nodes, and a dead standby now counts against that. It now asks with `--only-servers`, and passes.
+It also follows [the Redis page](../../docs/use/redis.md) outside the checkout: once with the `.deb` installed under a temporary root, and once with `go install` from a local git URL. Both failed Redis over.
+The run that passed built only linux/amd64, and the one before it built all four platforms. Run alone, the script needs `make tools` first.

@@ -15,6 +15,8 @@ A model that tested 671975ec saw each of these once.
 - At version 8, a restarted server listed a lease as having ended `REVOKED`, though no operator had revoked it.
 - With slow disks and faulty links, on a very busy machine, leases of 1 s lapsed and a write took 2.25 s.
 
+On very crowded cores, one Go node's writes [waited 2.5 s in the audit](promises-checked.md#the-runs), 1.5 s of it after a stuck leader had been replaced.
+
 ## From reading
 
 If `--pids` names only a wrapper, as after `flock FILE mydb & echo $! >pid`, `hold` takes that for the database, and the kernel would kill only the wrapper. That breaks an assumption, but `hold` might refuse it.

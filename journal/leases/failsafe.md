@@ -18,7 +18,7 @@ A *berth* is a random number in a file that a node keeps locked. A lease's *spon
 1. A node with the failsafe registers its berth and an address. A grant is as today, and has no sponsors.
 2. The holder calls for sponsors after a grant, and whenever its list is out of date. It may do so only while promises give the lease no more time than renewals do. It then counts no promise for that lease until it has heard of a newer list.
 3. The call names the revision of the list that it replaces. The log takes it only if that is still the list, and the lease is renewable. The new list has the berths of the shard's other live candidates, and the holder's own. If there is no other, it is empty.
-4. While its last heartbeat is unanswered, the holder asks each sponsor at every heartbeat, itself included. An ask has its incarnation, and the highest revision at which any of its leases has been renewed.
+4. While its last heartbeat is unanswered, the holder asks each sponsor at every heartbeat, itself included. An ask has its incarnation, and the lowest revision at which any of its overdue leases was last renewed. The first model had the highest; the table of changes below says why that was given up.
 5. A sponsor refuses if that revision is below its own registration, or below its fence for that incarnation. Otherwise it notes the time, and promises.
 6. With a promise from every sponsor, a lease lasts 99% of a ttl from the earliest of those asks. A promise counts only for a lease that has not lapsed, and was last renewed at the ask's revision or later.
 7. Once the log has made a sponsored lease unrenewable, the leader opens a *round* for its holder, named by the present revision. It sends that in a roster to each sponsor, and repeats it until one has answered. The round ends at an election, and at the next entry that suspects, clears or supersedes that node, or revokes a lease of its.

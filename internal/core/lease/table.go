@@ -310,7 +310,7 @@ func (s *Shard) Unused() bool { return s.Token == 0 && !s.Any() }
 // Absent reports whether the table needs nothing of the shard, not even its name.
 func (s *Shard) Absent() bool { return s.Unused() && s.KeptCount == 0 }
 
-// Vacant reports whether the shard is waiting for a holder.
+// Vacant reports whether the shard is waiting for a holder. One that has no lease and no candidate, or is retired, waits for nobody.
 func (s *Shard) Vacant() bool { return s.Token == 0 && len(s.Candidates) > 0 && !s.Retired }
 
 // LastToken returns the token of the shard's lease, or of its last lease. It is zero if the shard has had none since it entered the table.

@@ -22,10 +22,11 @@ type crowd struct {
 	now      mono.Instant
 	follower *Table
 	disk     disk
+	rules    uint32 // The follower goes by these after each restart.
 }
 
 func newCrowd(t *testing.T, small claims.Limits) *crowd {
-	c := &crowd{LeaderState: NewTable(&wire.Head{}).TakeOffice(0), t: t, follower: NewTable(&wire.Head{}), disk: newDisk()}
+	c := &crowd{LeaderState: NewTable(&wire.Head{}).TakeOffice(0), t: t, follower: NewTable(&wire.Head{}), disk: newDisk(), rules: wire.Rules}
 	c.Limits, c.follower.Limits = small, small
 	c.RestingIDs, c.follower.RestingIDs = 0, 0
 	return c
@@ -50,6 +51,7 @@ func (c *crowd) ask(request proto.Message) *pb.Answer {
 			c.disk.store(c.follower.TakeChanges())
 			c.follower = c.disk.load(c.t, c.follower)
 			c.follower.Limits, c.follower.RestingIDs = c.Limits, 0
+			c.follower.GoBy(c.rules)
 			return a
 		}
 	}

@@ -10,8 +10,18 @@ import (
 	"tenure/internal/core/wire"
 )
 
+// Version 9 stores the position in the shard's own record, and version 10 in a record apart.
 func TestAKnownPositionOutlastsItsCandidatesEvenInAFullTable(t *testing.T) {
+	for name, rules := range map[string]uint32{"version 9": wire.RulesOf9, "today": wire.Rules} {
+		t.Run(name, func(t *testing.T) { checkKnownPositionOutlasts(t, rules) })
+	}
+}
+
+func checkKnownPositionOutlasts(t *testing.T, rules uint32) {
 	c := newCrowd(t, claims.Limits{Nodes: 2, Shards: 1, Candidacies: 9, Share: 9})
+	c.rules = rules
+	c.GoBy(rules)
+	c.follower.GoBy(rules)
 	want := func(when string, position uint64) {
 		t.Helper()
 		for _, table := range []*Table{c.Table, c.follower} {

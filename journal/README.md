@@ -180,6 +180,7 @@ Older entries use older names: *desk* is now the dispatcher, *office* the leader
 | [observing](code/observing.md) | watching a server without slowing it | stands; our own histogram is gone | our histogram, `2327fa7` |
 | [unreleased-work](code/unreleased-work.md) | which features are in the history and not in the tree, and why | a record |  |
 | [old-rules](code/old-rules.md) | old rules live in one place, for replay only | stands | a condition in each function, `404742ec` |
+| [large-types](code/large-types.md) | no type has 80 methods, but the Chooser | stands |  |
 | [architecture-in-detail](code/architecture-in-detail.md) | each mechanism, with its timings and bounds | a record |  |
 | [a-fresh-reader](code/a-fresh-reader.md) | what a model that had never seen the tree got wrong from the README onwards, and what was mended | a record |  |
 | [words](code/words.md) | the longer glossary, which older entries use | a record |  |

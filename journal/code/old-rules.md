@@ -36,7 +36,7 @@ Five checks in the server and the command line ask whether the cluster has been 
 **What this does not give.** A stand-in that calls today's code changes when that code does. The recorded logs still have to catch it.
 
 **No branch could be deleted.** The guess was that rules 3, 4 and 5 were dead, since the last build of format 8 logs by 6. But earlier builds
-of that format logged by them, in directories that carry the same format number. They cost three rows. Two conditions did go: the
+of that format logged by them, in directories that carry the same format number. They cost three rows. One condition did go: the
 acceptance of a shard's loss came with version 10, and so never needed format 5's missing date.
 
 ## How it was checked
@@ -49,3 +49,6 @@ The recorded logs are only of versions 8 and 9, and so say little of rules 0 to 
   all that came with version 10. After each of 518,808 commands the answer and every stored byte were the same.
 
 The digests of 200 simulator runs were the same too.
+
+A hunt for the planted bugs in these files then missed `known-position-not-stored`. That bug drops a field of format 9, and its test ran only under
+today's rules, which never store the field. The test now runs at both versions, and finds it.

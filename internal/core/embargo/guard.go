@@ -20,12 +20,12 @@ type Guard struct {
 	parted     bool           // See SetParted.
 }
 
-// NewGuard takes the way to the log.
+// NewGuard returns a Guard that sends its commands to the log through propose.
 func (t *Table) NewGuard(propose func(*wire.Command)) *Guard {
 	return &Guard{table: t, propose: propose, barring: map[string]int{}}
 }
 
-// CountBars takes +1 for a proposal, and -1 when that is applied or withdrawn.
+// CountBars is called with +1 for a proposal, and with -1 when the proposal is applied or withdrawn.
 func (g *Guard) CountBars(cmd *wire.Command, by int) {
 	switch {
 	case cmd.GetBar() != nil:
@@ -35,7 +35,8 @@ func (g *Guard) CountBars(cmd *wire.Command, by int) {
 	}
 }
 
-// SetParted takes whether a server is running that has committed another history, whose loss has not been accepted. That one may have granted any shard.
+// SetParted records whether a server is running that has committed another history, whose loss has not
+// been accepted. That history may have granted any shard.
 func (g *Guard) SetParted(parted bool) { g.parted = parted }
 
 // Halted returns why nobody may be granted a shard, though it is vacant here: it may have a holder in another history.

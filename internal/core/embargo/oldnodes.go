@@ -9,7 +9,7 @@ import (
 // granted. So where nodes have had the failsafe, an embargo's time runs only from an operator's word that the old nodes are stopped.
 // That is line 13 of journal/leases/failsafe.md.
 
-// NoteBerth takes that of a registration, which may be zero.
+// NoteBerth is given the berth of each registration, or zero if it has none. It records that the cluster may have had sponsors.
 func (t *Table) NoteBerth(berth uint64) {
 	t.restored.hadSponsors = t.restored.hadSponsors || berth != 0
 }

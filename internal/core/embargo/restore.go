@@ -15,7 +15,7 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// A Table adds that to the parts below it.
+// A Table adds restores and bars to the parts below it.
 type Table struct {
 	former.Table
 	restored restoration
@@ -24,14 +24,14 @@ type Table struct {
 	seen
 }
 
-// seen differs between servers.
+// seen is the part of a Table that is not replicated, and differs between servers.
 type seen struct {
 	embargoAt  mono.Instant  // When this replica applied the embargo's beginning. It is zero if the table was loaded with it.
 	liftedAt   *mono.Instant // When this replica applied the last AcceptLoss, if it did.
 	barChanges []BarChange
 }
 
-// New takes the stored head, or nil.
+// New returns a Table with the embargo in the stored head, which may be nil.
 func New(below former.Table, head *wire.Head) Table {
 	return Table{Table: below, restored: restorationOf(head), bars: bars{acceptedAt: head.GetLossAcceptedAt()}}
 }

@@ -51,17 +51,17 @@ func (t *Table) StoreFormat9(id lease.ShardID, record *wire.Shard) {
 // SuccessionOf returns that part of a shard's record, or nil. The caller must not change it.
 func (t *Table) SuccessionOf(id lease.ShardID) *wire.Succession { return t.successions[id] }
 
-// DropKnown drops the other part.
+// DropKnown drops a shard's known position.
 func (t *Table) DropKnown(id lease.ShardID) { t.setKnown(id, lastKnown{}) }
 
-// NoteLateInFormat9 takes a lease that has been revoked for its holder's lateness.
+// NoteLateInFormat9 records that a lease has been revoked for its holder's lateness. Only version 9 stored that here.
 func (t *Table) NoteLateInFormat9(id lease.ShardID) {
 	if t.rules == wire.RulesOf9 {
 		t.editSuccession(id, func(next *wire.Succession) { next.Late = true })
 	}
 }
 
-// Reached applies the command.
+// Reached applies a holder's report of how far some shards have got.
 func (t *Table) Reached(m *wire.Reached) {
 	n := t.NodeNamed(m.Node)
 	for _, r := range m.Shards {
@@ -112,7 +112,7 @@ func (t *Table) setKnown(id lease.ShardID, k lastKnown) {
 	}
 }
 
-// Overrule takes a grant, and whether an operator has accepted what it may lose.
+// Overrule is called for each grant. It notes whether an operator has accepted the loss, which lets the new holder lower the known position.
 func (t *Table) Overrule(id lease.ShardID, accepted bool) {
 	if t.Shard(id).Lasting {
 		k := t.known[id]
@@ -121,7 +121,7 @@ func (t *Table) Overrule(id lease.ShardID, accepted bool) {
 	}
 }
 
-// Discharge takes a node that is being forgotten. The positions that counted towards its share stay, and count towards nobody's.
+// Discharge is called when a node is forgotten. The positions that counted towards its share stay, and count towards nobody's.
 func (t *Table) Discharge(n *lease.Node) {
 	for _, id := range slices.Sorted(maps.Keys(n.Knows)) {
 		k := t.known[id]
@@ -140,7 +140,7 @@ func (t *Table) KnownRecord(id lease.ShardID) *wire.Known {
 	return &wire.Known{Position: k.position, MaxLag: k.maxLag, Node: t.NameOf(k.node), Overruled: k.overruled}
 }
 
-// Learned applies the command.
+// Learned applies what a leader has learned of floors, doubts and promotions.
 func (t *Table) Learned(m *wire.Learned) {
 	for _, name := range m.Positioned {
 		if n := t.NodeNamed(name); n != nil {
@@ -202,7 +202,8 @@ func withoutDoubtOf(doubts []*wire.Doubt, nodes ...string) []*wire.Doubt {
 	return slices.DeleteFunc(doubts, func(d *wire.Doubt) bool { return slices.Contains(nodes, d.Node) })
 }
 
-// Succeed takes a grant, and whether an operator has accepted what it may lose. The holder's history is now the shard's, unless it never leads.
+// Succeed is called for each grant. The holder's history is now the shard's, unless it never leads.
+// accepted says that an operator has accepted the loss.
 func (t *Table) Succeed(id lease.ShardID, holder *lease.Node, accepted bool) {
 	if t.successions[id] == nil {
 		return
@@ -219,8 +220,8 @@ func (t *Table) Succeed(id lease.ShardID, holder *lease.Node, accepted bool) {
 	})
 }
 
-// BequeathFloor takes a lease that has ended. What a failure may lose is for a max_lag to bound, so that leaves no floor, unless the
-// holder had already stopped, or had never begun.
+// BequeathFloor is called when a lease ends, and decides whether the next holder must reach the floor. A failure leaves no floor,
+// since only a max_lag bounds what it may lose. The floor does stay if the holder had already stopped, or had never begun to lead.
 func (t *Table) BequeathFloor(id lease.ShardID, token lease.Token, how lease.Ending) {
 	if t.successions[id] == nil {
 		return
@@ -260,7 +261,7 @@ func (t *Table) editSuccession(id lease.ShardID, change func(*wire.Succession)) 
 	t.SetSuccession(id, next)
 }
 
-// SetSuccession takes nil for none.
+// SetSuccession replaces that part of a shard's record, or removes it if record is nil.
 func (t *Table) SetSuccession(id lease.ShardID, record *wire.Succession) {
 	t.Shard(id).Format9 = record != nil || t.known[id].set
 	if record == nil {

@@ -47,7 +47,7 @@ func (t *Table) HasUndrained(s *lease.Shard) bool {
 	return slices.ContainsFunc(s.Candidates, func(c lease.Candidate) bool { return !c.Unfit && !t.Node(c.Node).Drained })
 }
 
-// Bequeath takes the known positions from a node that is being evicted. One that a candidate still needs passes to that.
+// Bequeath removes the known positions of a node that is being evicted. If the shard still has a candidate, the position passes to that candidate.
 func (t *Table) Bequeath(n *lease.Node) {
 	for _, id := range slices.Sorted(maps.Keys(n.Knows)) {
 		var k lastKnown

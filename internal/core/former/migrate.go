@@ -12,7 +12,8 @@ import (
 // Format 9 kept a floor, a bound's position and doubts in the shard's own record (format9.go). A leader reads those as a
 // succession.Record, and the first command of version 10 that bears on one stores it as that.
 
-// Migrate takes the parts of a shard's record, which may be nil, the token of its lease if it has one, and a revision from its last grant on.
+// Migrate turns the two parts of a shard's record of format 9, either of which may be nil, into today's record.
+// token is that of the shard's lease, if it has one, and grantedBy is a revision no earlier than its last grant.
 func Migrate(k *wire.Known, old *wire.Succession, token lease.Token, grantedBy uint64) succession.Record {
 	r := succession.Record{Kind: succession.Bare, Bounded: k != nil, MaxLag: k.GetMaxLag(), Unmeasured: old.GetUnmeasured(), MarkedAt: grantedBy}
 	if k == nil && old.GetFloor() == 0 && len(old.GetDoubts()) == 0 && old.GetSuspended() == nil {
@@ -49,7 +50,7 @@ func (t *Table) Migrated(id lease.ShardID) (_ succession.Record, payer string) {
 	return Migrate(k, t.successions[id], s.Token, max(s.MovedAt, uint64(s.Token))), k.GetNode()
 }
 
-// DropFormat9 takes a shard whose record has been migrated.
+// DropFormat9 removes the old record of a shard, once that has been migrated.
 func (t *Table) DropFormat9(id lease.ShardID) {
 	if t.Shard(id).Format9 {
 		t.EditShard(id)

@@ -37,7 +37,7 @@ const (
 	KeptNotRecorded    Difference = RulesOfOneAnswer   // A registration's copies were told of no kept candidacies. (registry)
 
 	// Formats 5 to 8.
-	NarrowDates         Difference = wire.RulesOf9 // An order renewed only its own subject's date, and none was remembered. (orders, registry, state)
+	NarrowDates         Difference = wire.RulesOf9 // An order renewed only its own subject's date, and none was remembered. (orders, registry)
 	EveryMoveForces     Difference = wire.RulesOf9 // A move always accepted the loss of writes. (orders)
 	MoveOutlivesFailure Difference = wire.RulesOf9 // A move stayed in force when the holder released because it had failed. (registry)
 	PinsAnyHolder       Difference = wire.RulesOf9 // A pause pinned a shard even to a holder that had never led it. (orders, registry)

@@ -14,7 +14,7 @@ import (
 // maxPolicies bounds the search for a shard's policy, and the record, which is stored whole.
 const maxPolicies = 256
 
-// LoadPolicies takes the stored record.
+// LoadPolicies loads the stored policies.
 func (t *Table) LoadPolicies(record *wire.Policies) { t.policies = record }
 
 // Policies returns those that are in force, by prefix. The caller must not change them.
@@ -30,7 +30,7 @@ func (t *Table) PolicyOf(s *lease.Shard) *pb.Policy {
 	return nil
 }
 
-// SetPolicy applies the call.
+// SetPolicy sets or removes the policy of a prefix.
 func (t *Table) SetPolicy(r *pb.PolicyRequest) *pb.Refusal {
 	wanted := &pb.Policy{Prefix: strings.Clone(r.Policy.GetPrefix()), Ordered: r.Policy.GetOrdered(), PreferZone: strings.Clone(r.Policy.GetPreferZone())}
 	for _, zone := range r.Policy.GetNeverZones() {

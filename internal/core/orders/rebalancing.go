@@ -32,7 +32,7 @@ func (t *Table) PolicyFor(r *pb.RebalanceRequest) (*pb.Rebalancing_Policy, *pb.R
 	return policy, nil
 }
 
-// Rebalance applies the call.
+// Rebalance records an operator's wish to start or stop rebalancing.
 func (t *Table) Rebalance(r *pb.RebalanceRequest) *pb.Refusal {
 	policy, refusal := t.PolicyFor(r)
 	if refusal != nil {
@@ -51,7 +51,7 @@ func (t *Table) Rebalance(r *pb.RebalanceRequest) *pb.Refusal {
 	return nil
 }
 
-// Rebalanced applies the command.
+// Rebalanced ends a single run of rebalancing, unless an operator has asked for something else since it began.
 func (t *Table) Rebalanced(m *wire.Rebalanced) {
 	if was := t.rebalancing; was != nil && was.AskedAt == m.AskedAt {
 		t.rebalancing = &wire.Rebalancing{AskedAt: was.AskedAt, Automatic: was.Automatic}

@@ -100,7 +100,7 @@ func EncodeChoice(shard string, c succession.Choice) *wire.Choice {
 	}
 }
 
-// DecodeChoice takes nil for the zero one.
+// DecodeChoice returns the zero Choice for nil.
 func DecodeChoice(c *wire.Choice) succession.Choice {
 	if c == nil {
 		return succession.Choice{}

@@ -27,11 +27,11 @@ type Table struct {
 	working
 }
 
-// working differs between servers.
+// working is the part of a Table that is not replicated, and differs between servers.
 type working struct {
 	changed   []RecordChange
 	restarted []lease.ShardID
-	loaded    lease.ShardID // The last whose record was.
+	loaded    lease.ShardID // The last shard whose record was loaded.
 	memberIDs []memberID    // By NodeID.
 	edited    struct {      // Spares each change an allocation.
 		record  stored
@@ -40,7 +40,7 @@ type working struct {
 	fetched int // Never read.
 }
 
-// New has no records.
+// New returns a Table with no records.
 func New(below embargo.Table) Table {
 	return Table{Table: below, records: newColumns()}
 }
@@ -112,7 +112,7 @@ func (t *Table) readRecord(id lease.ShardID, room *members) succession.Record {
 // simple reports whether the shard's record is sure to have no marks, restarts or last words, so that it need not be read for those.
 func simple(s *lease.Shard) bool { return s.Form != whole && !s.Format9 }
 
-// Marked reports whether any replica of the shard is. Like the next two, it reads the record only if it must.
+// Marked reports whether any replica of the shard has a mark. Like the next two, it reads the record only if it must.
 func (t *Table) Marked(id lease.ShardID) bool { return !simple(t.Shard(id)) && t.Record(id).Marked() }
 
 // InQuorum reports whether a node is a member of the shard's quorum.
@@ -126,7 +126,7 @@ func (t *Table) Intact(id lease.ShardID, holder *lease.Node) bool {
 	return s.Form != whole || t.Record(id).Intact(holder.Name, uint64(s.Token))
 }
 
-// DoubtFinalPositions takes an accepted loss. The lost history may have had later holders.
+// DoubtFinalPositions is called when a loss of history is accepted. No position is final any more, since the lost history may have had later holders.
 func (t *Table) DoubtFinalPositions() {
 	for id := lease.ShardID(1); id <= t.LastShard(); id++ {
 		if t.Record(id).Final {
@@ -135,13 +135,13 @@ func (t *Table) DoubtFinalPositions() {
 	}
 }
 
-// DropRecord takes a shard that is absent.
+// DropRecord drops the record of a shard that is absent.
 func (t *Table) DropRecord(id lease.ShardID) {
 	t.SetSuccession(id, nil)
 	t.replaceRecord(id, nil)
 }
 
-// DropLasting takes a shard whose record must keep it in the table no longer.
+// DropLasting drops a lasting record, so that it no longer keeps its shard in the table.
 func (t *Table) DropLasting(id lease.ShardID) {
 	t.EditShard(id)
 	t.DropKnown(id)
@@ -167,7 +167,7 @@ func (t *Table) editRecord(id lease.ShardID, change func(*stored)) {
 	t.TouchOf(t.Touch(id)).Recorded = true
 }
 
-// replaceRecord takes nil for a record that is to go.
+// replaceRecord stores a shard's next record, or deletes its record if next is nil.
 func (t *Table) replaceRecord(id lease.ShardID, next *stored) {
 	s := t.Shard(id)
 	if next == nil && s.Form == noRecord {
@@ -215,7 +215,7 @@ func (t *Table) ownName(node string) string {
 	return strings.Clone(node)
 }
 
-// Reported applies the command.
+// Reported applies what a holder has said of its shards' positions, and what a standby has said of whom it follows.
 func (t *Table) Reported(m *wire.Reported) {
 	node := t.ownName(m.Node)
 	for batch := range slices.Chunk(m.Shards, lease.Batch) {
@@ -267,7 +267,7 @@ func (t *Table) takeReport(r *stored, holder string, news *wire.Reported_Shard, 
 	}
 }
 
-// prove takes the word that a replica follows the holder of a token or a later one, and reports whether that has ended a mark.
+// prove is told that a replica follows the holder of a token or a later one, and reports whether that has ended the replica's mark.
 func (t *Table) prove(id lease.ShardID, node string, token uint64) bool {
 	if r := *t.Record(id); t.Shard(id).Absent() || !r.Prove(node, token) {
 		return false
@@ -276,7 +276,7 @@ func (t *Table) prove(id lease.ShardID, node string, token uint64) bool {
 	return true
 }
 
-// Rebuilt applies the call.
+// Rebuilt applies an operator's word that a node's replicas have been rebuilt, which ends their marks.
 func (t *Table) Rebuilt(r *pb.RebuiltRequest) *pb.Answer {
 	n := t.NodeNamed(r.Node)
 	if n == nil {
@@ -291,7 +291,7 @@ func (t *Table) Rebuilt(r *pb.RebuiltRequest) *pb.Answer {
 	return &pb.Answer{Response: &pb.Answer_Rebuilt{Rebuilt: response}}
 }
 
-// Follows applies the call.
+// Follows applies a node's word that its replicas follow their holders, which ends their marks.
 func (t *Table) Follows(r *pb.FollowsRequest) *pb.Refusal {
 	n, refusal := t.Current(r.Node, r.Incarnation)
 	if refusal != nil {
@@ -306,7 +306,8 @@ func (t *Table) Follows(r *pb.FollowsRequest) *pb.Refusal {
 	return nil
 }
 
-// NoteReplicaRestart takes a replica that may have lost data while its node ran on. A standby's restart matters only if the shard can have a quorum.
+// NoteReplicaRestart records that a replica may have lost data while its node ran on. A standby's
+// restart matters only if the shard can have a quorum.
 func (t *Table) NoteReplicaRestart(id lease.ShardID, n *lease.Node) {
 	s := t.Shard(id)
 	if t.Record(id).Kind >= succession.Ordered || s.Holder == n.ID || s.Token == 0 && s.LastToken() != 0 { // The log does not keep who held it last.
@@ -324,7 +325,7 @@ func (t *Table) RestartedSinceRead(r *succession.Record, n lease.NodeID) bool {
 	return r.ReadAt < max(t.dataSince[n], t.FirstRevision()) || len(r.Restarts) > 0 && r.RestartedSince(t.NameOf(n), r.ReadAt)
 }
 
-// NoteData takes a node that has been loaded, or has registered.
+// NoteData caches dataSince for a node that has been loaded, or has registered.
 func (t *Table) NoteData(n *lease.Node) {
 	for len(t.dataSince) <= int(n.ID) {
 		t.dataSince = append(t.dataSince, 0)
@@ -348,7 +349,8 @@ func GenerationSince(n *lease.Node, r *pb.RegisterRequest) uint64 {
 	return dataSince(n)
 }
 
-// Remember takes a replica that has no entry for a shard any more. If the shard has bare numbers, or may have, the next grant must mark it.
+// Remember keeps the name of a replica that has no entry for a shard any more. If the shard has bare
+// numbers, or may have, the next grant must mark that replica.
 func (t *Table) Remember(id lease.ShardID, n *lease.Node) {
 	s, r := t.Shard(id), t.Record(id)
 	mayBeBare := r.Kind == succession.None && s.LastToken() != 0 && (s.Token == 0 || n.Positioned || t.Node(s.Holder).Positioned)
@@ -357,14 +359,14 @@ func (t *Table) Remember(id lease.ShardID, n *lease.Node) {
 	}
 }
 
-// RecordEnd takes a lease that is about to end.
+// RecordEnd updates the record of a shard whose lease is about to end.
 func (t *Table) RecordEnd(id lease.ShardID, how lease.Ending) {
 	if s := t.Shard(id); s.Format9 || !simple(s) && !t.Record(id).Leaving.IsZero() {
 		t.editRecord(id, func(r *stored) { r.Ended(how == lease.HandedOver) })
 	}
 }
 
-// RecordGrant takes a vacant shard that is about to be granted, and the command's Choice for it, if there is one.
+// RecordGrant updates the record of a vacant shard that is about to be granted. choice is the command's Choice for the shard, or nil.
 func (t *Table) RecordGrant(id lease.ShardID, n *lease.Node, accepted bool, choice *wire.Choice) {
 	s := t.Shard(id)
 	if choice == nil && !s.Format9 && (s.Form == noRecord || !accepted && (s.Form == flatSettled || t.Record(id).Settled())) {
@@ -392,7 +394,7 @@ func (t *Table) ReplicasOf(s *lease.Shard) (names []string) {
 	return names
 }
 
-// choices are those of the command that is being applied, in the order of its shards.
+// Choices are those of the command that is being applied, in the order of its shards.
 type Choices []*wire.Choice
 
 // Take returns the choice for the command's next shard, or nil.

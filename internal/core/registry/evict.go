@@ -29,7 +29,7 @@ type Forgetting struct {
 	Node     string
 }
 
-// evict applies the command.
+// evict frees what the nodes of the command take up in the table. It ends the incarnation only of a node that is still dead.
 func (t *Table) evict(now mono.Instant, m *wire.Evict) {
 	record := &wire.Forgotten{Revision: t.Revision()}
 	for _, name := range m.Nodes {

@@ -68,7 +68,7 @@ func (f *forgotten) load(record *wire.Forgotten) {
 	}
 }
 
-// LoadForgotten takes the records in the order of their revisions.
+// LoadForgotten loads a stored record. The records must come in the order of their revisions.
 func (t *Table) LoadForgotten(record *wire.Forgotten) { t.forgotten.load(record) }
 
 // hashOfRequest is FNV-1a. It is stored, so it must be the same on every server.

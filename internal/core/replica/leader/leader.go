@@ -2,7 +2,7 @@
 //
 // A call that changes the state goes in the log, and is answered when it is applied (proposals.go). Any other
 // waits for a ReadIndex batch that begins after it arrived, unless its relay makes a majority with us, and is answered from the
-// state (readindex.go). No clock is trusted to say that we still lead. Which way each call goes, and its answer, is in desk.go.
+// state (readindex.go). No clock is trusted to say that we still lead. Which way each call goes, and its answer, is in dispatcher.go.
 //
 // All of that waits until an entry of this term is applied, which takes as long as a majority needs to catch up.
 // Leases cannot wait so long, so renewals are answered meanwhile (interim.go).

@@ -96,7 +96,7 @@ Three `tenure hold` of f716d47a were tried by hand. Their holder kept its token 
 
 ## Installing
 
-From a clean clone, `go run ./cmd/tenure dev` and `make build` worked.
+From a clean clone, `go run ./cmd/tenure dev` and `make build` worked, and `make test` passed in seven minutes.
 
 `verify/packaging/run.sh` failed at first. It waited for `tenure health` to say `healthy` after it had killed one of a shard's two nodes, and a dead standby now counts against that. It now asks with `--only-servers`, and passes.
 It also follows [the Redis page](../../docs/use/redis.md) outside the checkout: once with the `.deb` installed under a temporary root, and once with `go install` from a local git URL. Both failed Redis over.

@@ -610,6 +610,7 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [rebuild-meets-a-restart](rebuild-meets-a-restart.md) | a PostgreSQL shard waits if its primary crashes during a standby's rebuild | fixed |
 | [mariadb-commits-stall](mariadb-commits-stall.md) | a MariaDB primary confirms nothing after a standby's restart | fixed |
 | [mariadb-login-ended-by-promotion](mariadb-login-ended-by-promotion.md) | a MariaDB standby that logs in during its holder's promotion fails to follow | fixed |
+| [pg-standby-misses-its-settings](pg-standby-misses-its-settings.md) | a PostgreSQL that is pointed at its holder just as it starts does not connect | fixed |
 | [rolling-restart-leaves-a-shard-unled](rolling-restart-leaves-a-shard-unled.md) | a brisk rolling restart makes a healthy shard wait | fixed with epochs |
 | [pg-suspect-cannot-be-cleared](pg-suspect-cannot-be-cleared.md) | a sound primary is condemned if its server cannot say that a new file is unused | ended with the example |
 | [pg-cut-off-holder](pg-cut-off-holder.md) | a node that could reach neither peer kept the lease for a minute, with no primary | ended with the example |

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -46,7 +47,12 @@ func (d *driver) Follow(ctx context.Context, holder database.Holder) error {
 	if err := d.connectTo(ctx, p); err != nil {
 		return err
 	}
+	told := 0
 	return until(ctx, func() (streams bool, err error) {
+		// A server that was starting may have read its settings before they changed, and had no id yet by which to be told.
+		if pid := d.server.postmaster(); pid != 0 && pid != told {
+			told, _ = pid, syscall.Kill(pid, syscall.SIGHUP) // It may have ended.
+		}
 		err = p.conn.QueryRow(ctx, "select exists (select from pg_stat_replication where application_name = $1 and state = 'streaming' and sent_lsn - '0/0' > $2)",
 			d.node, p.began()).Scan(&streams)
 		if err == nil {

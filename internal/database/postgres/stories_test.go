@@ -257,6 +257,28 @@ func TestAcceptanceAStandbyThatMissesTwoFailoversUnderAnArchiveIsNotStranded(t *
 	c.awaitRows("1")
 }
 
+// A server reads its settings a little before it writes its id to a file. This one is made to look as if it were in between.
+func TestAcceptanceAStandbyThatIsPointedJustAsItStartsFollows(t *testing.T) {
+	a, b, _ := trio(t)
+	b.position(true)
+	a.await("not exists (select from pg_stat_replication where application_name = 'b')")
+	b.server.mu.Lock()
+	b.server.startCommand = ""
+	b.server.mu.Unlock()
+	b.run("mv", "data/postmaster.pid", ".")
+	followed := make(chan error, 1)
+	go func() { followed <- b.Follow(b.ctx, a.holder()) }()
+	b.check(until(b.ctx, func() (bool, error) {
+		b.server.mu.Lock() // It is held from the writing of the settings until the signal.
+		defer b.server.mu.Unlock()
+		text, err := os.ReadFile(b.server.path("postgresql.auto.conf"))
+		return strings.Contains(string(text), a.host), err
+	}))
+	b.run("mv", "postmaster.pid", "data")
+	a.exec("insert into t values (1)") // Under tenure hold the checks write. Follow may be waiting to see some WAL.
+	b.check(<-followed)
+}
+
 // Such a standby takes no session until it has been sent more WAL.
 func TestAcceptanceAStandbyThatTakesNoSessionStillFollows(t *testing.T) {
 	a, b, c := trio(t)

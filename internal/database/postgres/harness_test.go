@@ -101,7 +101,7 @@ func newReplica(t *testing.T, name, host string, conf []string) *replica {
 		cancel()
 		r.Close()
 		_ = r.command(context.Background(), bin+"pg_ctl", "stop", "-D", "data", "-m", "immediate").Run() // It may be down.
-		r.server.killAll()
+		r.check(r.endStarts())
 		text, _ := os.ReadFile(r.home + "/log") // It may never have run.
 		if strings.Contains(string(text), "s3:cr") || strings.Contains(string(text), `s3\:cr`) {
 			t.Errorf("the password is in the log of %s", name)
@@ -112,6 +112,17 @@ func newReplica(t *testing.T, name, host string, conf []string) *replica {
 		r.check(os.RemoveAll(r.home))
 	})
 	return r
+}
+
+// endStarts returns once nothing is left that could write a file. A demotion returns while its start command still runs.
+func (r *replica) endStarts() error {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	return until(ctx, func() (bool, error) {
+		r.server.mu.Lock()
+		defer r.server.mu.Unlock()
+		return r.server.killAll() == 0 && (!r.server.starting || r.server.failure != nil), nil
+	})
 }
 
 func (r *replica) check(err error) {

@@ -95,8 +95,11 @@ func (r *replica) start(more ...string) {
 	r.await("its start", func() bool { return r.shows("loading:0") })
 }
 
+// kill takes a child that rewrites the file too, which could otherwise write in the directory while that is being deleted.
 func (r *replica) kill() {
-	r.process.Signal(syscall.SIGKILL)
+	if r.process.Running() {
+		_ = syscall.Kill(-r.process.Pid(), syscall.SIGKILL) // It may have just ended.
+	}
 	r.process.Wait()
 }
 

@@ -46,8 +46,8 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// A Revision counts the commands that a table has applied. Tokens and incarnations are drawn from it, and on
-// the wire all three are plain numbers, as they are in this package's exported methods.
+// A Revision rises with each command that a table applies, and with each lease when a command changes many. Tokens and incarnations are
+// drawn from it, and on the wire all three are plain numbers, as they are in this package's exported methods.
 type Revision uint64
 
 // An Incarnation is one process of a node. It is the revision of its registration.

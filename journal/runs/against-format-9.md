@@ -64,3 +64,42 @@ table --tenure PATH/TO/tenure
 table --system etcd
 table --nodes 2000
 ```
+
+## The main job, and leases of one second
+
+The present version is `d4e293d0`. Each turn ran both workloads. All twelve runs passed and lost no healthy lease, and the present version lost no confirmed write, which the older lab does not count.
+**The host disturbed the first turn:** the VM's cores waited 389 s for it under `f716d47a` and 39 s under the present version, against 5 to 8 s in the others.
+
+| `main-job.yaml`, by name | `f716d47a` | `d4e293d0` |
+|---|---|---|
+| servers' cores | 5.00, 4.25, 4.08 | 4.21, 3.87, 3.72 |
+| renewals' median | 3.8, 3.0, 3.0 | 3.2, 3.0, 3.0 |
+| renewals' p99 | 43.5, 11.9, 10.0 | 15.4, 14.1, 10.0 |
+| writes' p99 | 47.5, 15.4, 14.1 | 21.8, 20.0, 15.4 |
+| longest wait | 272, 194, 201 | 207, 192, 189 |
+| longest unled, s | 10.21, 10.20, 10.21 | 10.20, 10.20, 10.20 |
+| handovers' p99 | | 196, 200, 195 |
+| shards that waited for a quorum | | 2,378; 2,380; 2,379 |
+| a server's memory, MB | 809, 765, 787 | 800, 830, 817 |
+
+The cores are 0.91 of what they were in the two calm turns, and the waits have not changed. The manual's single run with 2.6 cores and a p99 of 4.7 ms had `--style riding`, and does not compare with these.
+
+| `fast-failover.yaml`, riding | `f716d47a` | `d4e293d0` |
+|---|---|---|
+| longest unled after the zone and the leader, s | 1.41, 1.41, 1.38 | 1.37, 1.32, 1.38 |
+| after the rack | 1.15, 1.16, 1.15 | 1.11, 1.06, 1.07 |
+| after the zone's return | 0.41, 0.40, 0.39 | 0.80, 0.80, 0.92 |
+| shards that waited for a quorum | | 14,788; 14,795; 14,794 |
+| longest wait | 156, 178, 164 | 192, 182, 169 |
+| renewals' p99 | 8.6, 8.4, 7.4 | 18.3, 12.9, 14.8 |
+| writes' p99 | 15.4, 14.2, 14.1 | 43.5, 25.9, 30.8 |
+| servers' cores | 3.54, 3.37, 3.24 | 3.18, 2.85, 2.97 |
+| a server's memory, MB | 754, 769, 736 | 809, 839, 812 |
+
+**An eighth of the shards waited for a quorum, and that time does not count as unled.** The workload's zone is nodes 1,000 to 2,332, which lies across two of the three zones that `--spread` makes, so those shards lost two replicas of three.
+The p99 of renewals and of writes is about twice what it was. We did not run the present version without quorums, so we cannot say how much of that is their cost.
+
+```
+sudo bin/tenure-lab run workloads/main-job.yaml --sample 100 --positions quorum
+sudo bin/tenure-lab run workloads/fast-failover.yaml --style riding --sample 10 --positions quorum --spread
+```

@@ -200,6 +200,7 @@ Older entries use older names: *desk* is now the dispatcher, *office* the leader
 | [gate](proof/gate.md) | CI runs lanes side by side, and leaves the planted bugs to a release | amended by gate-in-two-phases | one serial lane, `6f57596` |
 | [gate-in-two-phases](proof/gate-in-two-phases.md) | CI computes first, and then gives the timed lanes the machine; `make test` skips a list of slow tests | amended by gate-in-three-queues | all lanes at once, `f716d47` |
 | [gate-in-three-queues](proof/gate-in-three-queues.md) | the race detector has half of the cores, and the other timed lanes wait in two queues; each test has a directory of its own | stands |  |
+| [chance-failures](proof/chance-failures.md) | the newer tests on the real clock were looped on crowded cores; two failures were the drivers', and four the tests' | stands |  |
 | [outside-the-core](proof/outside-the-core.md) | tests that walk a list, for the host, the commands and the client | stands |  |
 | [linearizability](proof/linearizability.md) | judging a busy shard | stands |  |
 | [record](proof/record.md) | a record that survives its writer | stands |  |

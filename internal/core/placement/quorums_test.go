@@ -148,7 +148,11 @@ func TestAQuorumLetsAReplicaThatHasHadItsTriesBePassedOver(t *testing.T) {
 
 func TestAQuorumIsLoggedOnlyWithAReadingThatBeganAfterItsCall(t *testing.T) {
 	f := synchronous(t)
-	f.restart("n3") // The holder is asked, and is slow.
+	f.restart("n3")
+	f.told = nil
+	if f.run(2 * probeEvery); !slices.Contains(f.told, "n1 canvass a") { // It is slow to answer.
+		t.Fatal("the holder is not asked, so it has no reading under way")
+	}
 	before, r := f.leaderState.Revision(), f.quorumOf(3, "n1", "n2", "n3")
 	f.chooser.SetQuorums(f.now, r)
 	f.commit()

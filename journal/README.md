@@ -216,6 +216,7 @@ Older entries use older names: *desk* is now the dispatcher, *office* the leader
 | [etcd](proof/etcd.md) | running etcd at its best | stands |  |
 | [changed-tests](proof/changed-tests.md) | whether the fault tests that changed with the redesign for scale are as strict | a record |  |
 | [planted-bugs-of-version-9](proof/planted-bugs-of-version-9.md) | why six planted bugs were no longer found | sharper stories |  |
+| [planted-bugs-of-version-10](proof/planted-bugs-of-version-10.md) | why some planted bugs were no longer found at version 10 | sharper tests |  |
 | [audit-of-upkeep](proof/audit-of-upkeep.md) | the audit tries healing and upgrades behind a flag; two failures that came by chance | stands |  |
 | [bugs](proof/bugs.md) | bugs, and what found each | a record |  |
 | [suspicions](proof/suspicions.md) | what reviews suspected, and runs that nobody explained | a record |  |

@@ -82,7 +82,7 @@ The present version is `d4e293d0`. Each turn ran both workloads. All twelve runs
 | shards that waited for a quorum | | 2,378; 2,380; 2,379 |
 | a server's memory, MB | 809, 765, 787 | 800, 830, 817 |
 
-The cores are 0.91 of what they were in the two calm turns, and the waits have not changed. The manual's single run with 2.6 cores and a p99 of 4.7 ms had `--style riding`, and does not compare with these.
+The cores are 0.91 of what they were in the two calm turns, and renewals wait about as long. An earlier single run with 2.6 cores and a p99 of 4.7 ms had `--style riding`, and does not compare with these.
 
 | `fast-failover.yaml`, riding | `f716d47a` | `d4e293d0` |
 |---|---|---|
@@ -102,4 +102,30 @@ The p99 of renewals and of writes is about twice what it was. We did not run the
 ```
 sudo bin/tenure-lab run workloads/main-job.yaml --sample 100 --positions quorum
 sudo bin/tenure-lab run workloads/fast-failover.yaml --style riding --sample 10 --positions quorum --spread
+```
+
+## Planned moves
+
+The present version is `5e7cb423`, and `handovers.yaml` had its whole state. No run lost a healthy lease, and the present version lost no confirmed write. The VM's cores waited 17 s for their host in the first run of `f716d47a`, and under 5 s in the others.
+
+| `handovers.yaml`, riding | `f716d47a` | `5e7cb423` |
+|---|---|---|
+| verdict | **void**, **fail**, pass | pass, pass, pass |
+| handovers' median | | 88, 87, 87 |
+| handovers' p99 | | 212, 211, 211 |
+| longest unled | 935; 1,161; 135 | 266, 272, 273 |
+| renewals' median | 6.5, 6.3, 5.8 | 8.5, 8.4, 8.4 |
+| renewals' p99 | 26, 18, 12 | 24, 23, 24 |
+| renewals' p99.9 | **276**, **502**, 26 | 47, 36, 44 |
+| writes' p99 | 39, 19, 20 | 31, 31, 32 |
+| longest wait | 957; 1,116; 110 | 155, 108, 118 |
+| servers' cores | 8.30, 8.22, 7.80 | 8.37, 8.02, 8.15 |
+| a server's memory, MB | 2,448; 2,401; 2,461 | 1,930; 1,959; 1,923 |
+| first grant of 2 million shards, s | 10.3, 7.7, 7.8 | 9.0, 9.5, 9.4 |
+
+The first two runs of `f716d47a` missed the limit of 250 ms on renewals, and in the first the lab sent 0.2% of its requests late. The older lab does not report handovers' times.
+With positions a handover includes the standby's lag, which the lab moves between 0 and 200 ms.
+
+```
+sudo bin/tenure-lab run workloads/handovers.yaml --style riding --sample 100 --positions quorum
 ```

@@ -234,7 +234,7 @@ Older entries use older names: *desk* is now the dispatcher, *office* the leader
 | [where-the-time-goes](runs/where-the-time-goes.md) | a lost zone with positions waits for the leader's one loop, and a handover for a timer | a measurement |  |
 | [real-machines](runs/real-machines.md) | the large fleet, and the brief's, on machines of their own | stands | earlier runs: [1 to 29](runs/machines-runs-1-29.md), [30 to 44](runs/machines-runs-30-44.md), [on four cores](runs/machines-four-cores.md), [45 to 62](runs/machines-runs-45-62.md) |
 | [thousand-machines](runs/thousand-machines.md) | the brief's story on 1,000 machines, and the lost zone and power cuts with quorums | stands |  |
-| [lost-zone-again](runs/lost-zone-again.md) | the lost zone on 27 machines, before and after the mending of a slow leader | a measurement |  |
+| [lost-zone-again](runs/lost-zone-again.md) | the lost zone on 27 machines, before and after the mending of a slow leader; a starved one still collapses when the zone returns | a measurement |  |
 | [baseline](runs/baseline.md) | the version from which tuning began, `cd13f83` | a record |  |
 | [cost-of-version-9](runs/cost-of-version-9.md) | what the first fixes of version 9 cost | a record |  |
 | [against-format-9](runs/against-format-9.md) | the present version in turn with `f716d47a` and etcd, on a quiet machine | a measurement |  |

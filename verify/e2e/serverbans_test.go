@@ -34,6 +34,7 @@ func (m *member) install(dir string) {
 
 func TestABannedServerIsCutOffUntilItHasANewCertificate(t *testing.T) {
 	c := newCluster(t).secured().founded()
+	c.settles(c.servers...) // Init waits only for a leader, and a ban counts only the servers that take part.
 	_, lease := c.holder("n", time.Minute)
 	banned, others := c.roles()
 	c.tenure("certs", "ban", "server", banned.name, "--force").succeeds()
@@ -82,6 +83,7 @@ func TestServersThatShareACertificateAreGivenTheirOwnWithNoRestart(t *testing.T)
 		m.start()
 	}
 	c.tenure(append([]string{"cluster", "init"}, addresses(c.servers)...)...).succeeds()
+	c.settles(c.servers...)
 	_, lease := c.holder("n", time.Minute)
 	c.tenure("certs", "ban", "server", "s1", "--force").fails("shares the certificate of server server")
 	c.tenure("certs", "ban", "server", "server", "--dir", dir).fails("no majority", "certs issue server")

@@ -33,6 +33,13 @@ func (c *cluster) restored(file string) *cluster {
 	return c.founded()
 }
 
+// awaitRaise waits until a restored cluster counts on from the wall clock. It gives its status before that, and refuses a word
+// that is dated by such a status.
+func (c *cluster) awaitRaise() {
+	c.t.Helper()
+	eventually(c.t, "the revision to be raised", func() bool { return c.status().Revision > 1<<40 })
+}
+
 func put(t *testing.T, lease *client.Lease, key, value string) {
 	t.Helper()
 	_, err := lease.Put(within(t, patience), key, []byte(value))

@@ -100,6 +100,7 @@ func TestARestoredClusterGivesNobodyEtcdsLocksUntilTheOldLeasesHaveEnded(t *test
 	}
 
 	c := anotherCluster(t).withEtcd().restored(file)
+	c.awaitRaise()
 	c.tenure("etcd", "open", "--all").succeeds("opened every key") // The wait is the same with the operator's word.
 	e = c.servers[0].etcdCaller(nil)
 	refused := failsAs(t, status.Error(codes.Unavailable, "was restored"))

@@ -116,6 +116,7 @@ func TestARestoredClusterThatHadSponsorsWaitsForTheOperatorsWord(t *testing.T) {
 		}
 		c.founded().tenure("health").succeeds("degraded", "lift-embargo --old-nodes-stopped")
 		c.tenure("cluster", "lift-embargo").fails("may still lead")
+		c.awaitRaise()
 		c.tenure("cluster", "lift-embargo", "--old-nodes-stopped").succeeds("grants begin in 61 s")
 		equal(t, c.status().Failsafe.GetAwaitsOldNodes(), false)
 	}

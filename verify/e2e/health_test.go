@@ -104,8 +104,9 @@ func TestATeamIsToldOfItsOwnUnledShardsAndOfNoOthers(t *testing.T) {
 // Each has a watchdog of its own, which gives up only that one.
 func TestTheShardsOfAKilledHoldAreUnled(t *testing.T) {
 	c := newCluster(t).steady().founded()
-	hold := c.tenure("hold", "a", "b", "--node", "killed-"+c.subnet, "--fenced", "--no-position", "--promote=touch "+c.dir+"/leads-$TENURE_SHARD", "--demote=true", "--stop=true")
-	eventually(t, "both to be led", func() bool { return len(must(filepath.Glob(c.dir+"/leads-*"))) == 2 })
+	hold := c.tenure("hold", "a", "b", "--node", "killed-"+c.subnet, "--fenced", "--no-position", "--promote=true", "--demote=true", "--stop=true")
+	hold.prints("msg=leading shard=a") // Killed in a promotion, it would have that lease kept for all of --promote-time.
+	hold.prints("msg=leading shard=b")
 	hold.signal(syscall.SIGKILL)
 	eventually(t, "both to be vacant", func() bool { return c.status().Leases == 0 })
 	nodes := c.operator().Nodes

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -68,6 +69,7 @@ func TestAStandbyThatWasReadForAVacancyFollowsTheSameNodeAgain(t *testing.T) {
 	a.prints("msg=leading")
 	b := p.replica("b", 1)
 	p.follows("b", "a")
+	b.prints("msg=following") // It would not say so of a hook that ended after the vacancy had begun.
 	p.touch("sick")
 	a.prints("(?s)(msg=leading.*){2}")
 	b.prints("(?s)(msg=following.*){2}")
@@ -96,8 +98,18 @@ func TestAStandbyThatCannotFollowIsReportedOrRebuilt(t *testing.T) {
 	p.replica("a", 5).prints("msg=leading")
 	p.replica("c", 9, "--rebuild", "[ $TENURE_HOLDER = a ] && rm c.forked").prints("has been rebuilt")
 	p.follows("c", "a")
-	p.replica("b", 9).prints("needs a rebuild")
+	b := p.replica("b", 9)
+	b.prints("needs a rebuild")
+	standsAs := func(node string, unfit any) {
+		eventually(t, fmt.Sprint(node, " to stand with unfit=", unfit), func() bool {
+			candidates := p.call("lease/get", object{"shard": "orders", "explain": true})["candidates"]
+			return slices.Contains(linesOf("", candidates, "node", "unfit"), fmt.Sprint(" node=", node, " unfit=", unfit))
+		})
+	}
+	standsAs("c", nil)
 	p.tenure("lease", "move", "orders", "c").succeeds()
+	b.prints("needs a rebuild.* holder=c") // It is fit until it has tried the new holder, and a move to it would be made.
+	standsAs("b", true)
 	eventually(t, "b to be unfit", func() bool {
 		move := p.tenure("lease", "move", "orders", "b", "--no-wait")
 		return move.exitCode() != 0 && strings.Contains(move.stderr.String(), "unfit")

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
@@ -61,7 +62,8 @@ func TestScheduledBackupsPushOutOnlyTheirOwnOldestAndAreShownInTheMetrics(t *tes
 		}
 	}
 	equal(t, len(must(os.ReadDir(dir))), 4)
-	matches(t, metrics(), `\ntenure_last_backup_timestamp_seconds [1-9]`)
+	dated := regexp.MustCompile(`\ntenure_last_backup_timestamp_seconds [1-9]`)
+	eventually(t, "the metrics to date the backup", func() bool { return dated.MatchString(metrics()) })
 }
 
 // The first has written its file, and is held up in saying so, as by a pager. Each would otherwise delete the other's.

@@ -3,8 +3,6 @@
 package e2e
 
 import (
-	"io"
-	"net/http"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -34,9 +32,7 @@ func TestAServerWhoseStoreWasChangedStopsAndSaysSo(t *testing.T) {
 	wrong.prints("setting this server's data aside.*its state differs from that of a majority")
 	c.comesToSay("the state of " + wrong.name + " has differed")
 	c.settles(c.servers...)
-	metrics := must(http.Get("http://" + others[1].httpAddress() + "/metrics"))
-	defer metrics.Body.Close()
-	matches(t, string(must(io.ReadAll(metrics.Body))), "\ntenure_differing_servers 1\n")
+	others[1].comesToCount("tenure_differing_servers 1")
 	c.tenure("cluster", "transfer", wrong.name).succeeds()
 	c.tenure("meta", "get", "n", "planted").fails()
 	verify()

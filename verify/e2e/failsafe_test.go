@@ -93,7 +93,8 @@ func TestALeaseWhoseSponsorsAreAllGoneWaitsForTheOperatorsWord(t *testing.T) {
 	check(t, os.Remove(filepath.Join(c.dir, "b.json.berth"))) // Its next process is a stranger.
 	b = c.holding("b", 9, c.failsafe("b", 2)...)
 	c.comesToPrint("no sponsor can end the lease of 1 shard (orders: ", "health")
-	matches(t, c.leadersMetrics(), `(?m)^tenure_failsafe_stuck_shards 1$`)
+	leader, _ := c.roles()
+	leader.comesToCount("tenure_failsafe_stuck_shards 1")
 	c.tenure("lease", "get", "orders").succeeds(`Sponsors: a \(silent\), b \(silent\)`, "--holder-is-stopped")
 	neverPrinted(t, b, "msg=leading")
 	c.tenure("lease", "revoke", "orders", "--holder-is-stopped").succeeds()

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -87,11 +86,7 @@ func TestNodesThatKnowOfLostHistoryWaitForTheOperator(t *testing.T) {
 	promotions := hooks("held promote")
 	c.tenure("cluster", "status").succeeds(`HISTORY IS LOST.*3 nodes`, "held was told of revision", "accept-loss")
 	leader, _ := c.roles()
-	eventually(t, "the metrics, which trail the status by a few ticks, to count them", func() bool {
-		metrics := must(http.Get("http://" + leader.httpAddress() + "/metrics"))
-		defer metrics.Body.Close()
-		return strings.Contains(string(must(io.ReadAll(metrics.Body))), "\ntenure_barred_nodes 3\n")
-	})
+	leader.comesToCount("tenure_barred_nodes 3")
 
 	c.tenure("cluster", "accept-loss", "--leases-ended").succeeds("3 nodes may register again")
 	c.tenure("cluster", "accept-loss").fails("no node is barred")

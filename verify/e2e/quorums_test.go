@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strings"
 	"sync"
@@ -135,9 +134,7 @@ func TestAShardWithTooFewMembersIsReportedWaitsAndGoesToItsForcedSuccessor(t *te
 	c.tenure("lease", "get", "orders").succeeds("At risk: a failover needs 2")
 	equal(t, len(result(c.tenure("lease", "list", "--at-risk", "--prefix", "users", "--json"), &pb.ListLeasesResponse{}).Leases), 0)
 	leader, _ := c.roles()
-	metrics := must(http.Get("http://" + leader.httpAddress() + "/metrics"))
-	defer metrics.Body.Close()
-	matches(t, string(must(io.ReadAll(metrics.Body))), `(?m)^tenure_at_risk_shards 1$`)
+	leader.comesToCount("tenure_at_risk_shards 1")
 
 	c.dies(a)
 	eventually(t, "b to answer", func() bool {

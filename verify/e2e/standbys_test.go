@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,11 +17,15 @@ import (
 	"tenure/client"
 )
 
-func (c *cluster) leadersMetrics() string {
-	leader, _ := c.roles()
-	metrics := must(http.Get("http://" + leader.httpAddress() + "/metrics"))
-	defer metrics.Body.Close()
-	return string(must(io.ReadAll(metrics.Body)))
+// comesToCount waits until a server's metrics have all these lines at once. They trail what a command says by a few ticks.
+func (m *member) comesToCount(lines ...string) {
+	m.t.Helper()
+	eventually(m.t, fmt.Sprintf("the metrics of %s to have %q", m.name, lines), func() bool {
+		metrics := must(http.Get("http://" + m.httpAddress() + "/metrics"))
+		defer metrics.Body.Close()
+		shown := strings.Split(string(must(io.ReadAll(metrics.Body))), "\n")
+		return !slices.ContainsFunc(lines, func(line string) bool { return !slices.Contains(shown, line) })
+	})
 }
 
 func TestAStandbyThatIsDownIsShownAndKeepsOthersFromStopping(t *testing.T) {
@@ -39,7 +45,8 @@ func TestAStandbyThatIsDownIsShownAndKeepsOthersFromStopping(t *testing.T) {
 	c.comesToSay(`a standby is down or behind in 1 shard \(orders: d is down\)`)
 	c.tenure("lease", "get", "orders").succeeds(`\nd +down `, "Degraded: d is down")
 	c.tenure("lease", "list", "--degraded").succeeds(`orders +a +d is down`)
-	matches(t, c.leadersMetrics(), `(?m)^tenure_bad_standbys{condition="down"} 1$`, `(?m)^tenure_degraded_shards 1$`, `(?m)^tenure_at_risk_shards 1$`)
+	leader, _ := c.roles()
+	leader.comesToCount(`tenure_bad_standbys{condition="down"} 1`, "tenure_degraded_shards 1", "tenure_at_risk_shards 1")
 	eventually(t, "the servers to be healthy", func() bool { return c.tenure("health", "--strict", "--only-servers").exitCode() == 0 })
 	c.tenure("lease", "move", "orders", "d").fails("on node d is down")
 	c.tenure("node", "can-stop", "d").succeeds("safe")

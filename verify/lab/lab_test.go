@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -149,8 +150,7 @@ func TestRoutersFollowAFleetAndAWrongOneFailsTheRun(t *testing.T) {
 // The rack is a zone. It is killed, and returns once its shards have failed over.
 func TestNodesReplicateAndAFailoverUnderAQuorumLosesNothing(t *testing.T) {
 	for _, positions := range []string{"bare", "epochs", "quorum"} {
-		t.Run(positions, func(t *testing.T) {
-			t.Parallel()
+		t.Run(positions, func(t *testing.T) { // They take turns, since every lab gives its servers the same cores.
 			path, out := brief(t, 8, "{id: dark, at_s: 0.5, do: kill, target: [rack]}", "{at_s: 6, do: start, target: [dark]}"), t.TempDir()
 			run(t, "run", path, "--out", out, "--positions", positions, "--spread")
 			record, result := judged(t, out)
@@ -242,7 +242,7 @@ func TestFleetInParts(t *testing.T) {
 		"{id: dark, after: nap.done, delay_s: 1, do: kill, target: [rack], how: power}",
 		"{after: dark, delay_s: 1, do: start, target: [dark]}",
 	), t.TempDir()
-	at, ended := fmt.Sprint(time.Now().Unix()+6), make(chan int)
+	at, ended := fmt.Sprint(time.Now().Unix()+15), make(chan int)
 	for i := range 3 {
 		go func() {
 			code, _ := run(t, "fleet", workload, "--part", fmt.Sprint(i, "/3"), "--servers", servers, "--start-at", at, "--out", filepath.Join(out, fmt.Sprint(i)))
@@ -345,7 +345,6 @@ func TestSlowServersAreSlow(t *testing.T) {
 		{"throttle, run_ms: 50, period_ms: 350", history.Probe, 0.25},
 	} {
 		t.Run(c.fault, func(t *testing.T) {
-			t.Parallel()
 			out := t.TempDir()
 			run(t, "run", brief(t, 4, "{at_s: 0, do: "+c.fault+", target: [servers]}"), "--out", out)
 			record, result := judged(t, out)
@@ -390,7 +389,11 @@ func TestEachMachinePlaysItsPart(t *testing.T) {
 		cmd := process.Self(append(args, workload, "--hosts", strings.Join(hosts, ","), "--port", fmt.Sprint(addresses[0].Port()), "--out", filepath.Join(out, machine))...)
 		said := new(bytes.Buffer)
 		cmd.Stdout, cmd.Stderr = said, said
-		p, err := process.Start(cmd, nil)
+		cores := process.Cores()
+		if n, err := strconv.Atoi(machine[1:]); err == nil { // A host gives its server its first core, so each needs a different one.
+			cores = cores[(n-1)%len(cores):]
+		}
+		p, err := process.Start(cmd, cores)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -7,6 +7,7 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 
 | bug | what went wrong | now |
 |---|---|---|
+| [leader-stays-behind](leader-stays-behind.md) | a slow leader never finished a zone's failover | four causes fixed; a zone's return can still swamp a starved leader |
 | [burst-takes-several-turns](burst-takes-several-turns.md) | a burst of calls is no longer taken in one turn | fixed for renewals |
 | [lease-never-ends](lease-never-ends.md) | elections keep alive a lease that nobody renews | open |
 | [python-busy-threads](python-busy-threads.md) | a Python node's leases lapse while many of its program's threads compute | open |
@@ -57,7 +58,6 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 
 | bug | what went wrong | now |
 |---|---|---|
-| [leader-stays-behind](leader-stays-behind.md) | a slow leader never finished a zone's failover | fixed |
 | [stuck-shard-is-not-listed](stuck-shard-is-not-listed.md) | a shard that waited for an operator's word was in no list | fixed |
 | [second-flag-is-dropped](second-flag-is-dropped.md) | three commands succeeded though they had dropped a part of what was typed | fixed |
 | [busy-node-misses-a-notice](busy-node-misses-a-notice.md) | a node that always had an acquire in the log was never told again | fixed |

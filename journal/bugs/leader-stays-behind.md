@@ -1,6 +1,6 @@
 # leader-stays-behind: a slow leader never finished a zone's failover
 
-**Fixed on one machine.** It was seen [on 27 machines](../runs/thousand-machines.md#the-lost-zone), where two runs of six still had shards unled after 27 s.
+**Fixed in part.** It was seen [on 27 machines](../runs/thousand-machines.md#the-lost-zone), where two runs of six still had shards unled after 27 s.
 
 ## How it was reproduced
 
@@ -38,7 +38,11 @@ Of 240 simulated squeezes, the same three failed before and after.
 
 **What it costs.** A flush that applies a storm takes about 6 ms, where it took 1.5. A holder that comes back in the middle of its shard's auction is not asked, so it does not win by writes that were never confirmed.
 
-**What is left.** Writes are still given up while such a leader is behind. A shard with no quorum is still canvassed by name if its last holder comes back before the grant.
+**What is left.** [On the 27 machines](../runs/lost-zone-again.md), four runs of the mended build lost no lease, and seemed to gain 1.5 to 2 s. The fifth had a leader with half of its CPU stolen, and collapsed when the zone came back.
+That was a different failure: heartbeats were late, on full links and on their way to the loop, and healthy leases lapsed. Slowing the loop alone did not show it, and it has no test.
+On 32 quiet cores the changes [gained nothing that we can show](../runs/against-format-9.md#the-large-fleet).
+
+Writes are still given up while such a leader is behind. A shard with no quorum is still canvassed by name if its last holder comes back before the grant.
 
 ## Wrong guesses, and what was not tried
 

@@ -37,6 +37,20 @@ None of these failed. Where there was a cure, they are counted from the last one
 | `verify/lab` | 10 of `Failsafe`, `NodesReplicate` and `FleetInParts` | 1, whole |
 | `verify/audit` | 1 | |
 
+## A second round
+
+CI's timed lanes were then run four times on a machine that did nothing else, and **two of the four failed.** The end-to-end tests were also read against the product, for races that a loop would seldom meet.
+
+| test | how it was found | the cause | the cure |
+|---|---|---|---|
+| `TestALeaseWhoseSponsorsAreAllGone…` | 1 run in 4 | It waited for `tenure health`, and then read the metrics once. Those are a copy that is up to 20 ms old | It waits for the metrics. Four other tests did the same |
+| the lab's `TestEachMachinePlaysItsPart`, under the race detector | 1 run in 4 | Each of its four hosts gave its server the machine's first core. One such server needs a quarter of a core | Each host has a different core. Two other tests ran labs side by side on the same cores, and now take turns |
+| the lab's `TestFleetInParts` | by reading | It allowed 6 s for starting, which can take 15 | It allows 15. Its faults and limits are as they were |
+| `TestTheShardsOfAKilledHoldAreUnled` | by reading | It could kill `hold` in a promotion, whose lease is rightly kept for a minute | It waits until both shards are led |
+| two tests of standbys under `hold` | by reading | Each went on when a hook had made its file, before `hold` had seen the hook end | They wait for `hold` |
+| two tests of a restored cluster | by reading | An operator's word is refused if it is dated before the revision has been raised | They wait for that. A script can meet the same refusal, which is safe |
+| two tests of servers' certificates | by reading | `cluster init` waits only for a leader, and a ban counts only the servers that take part | They wait for all three |
+
 ## Wrong guesses
 
 - The put that timed out was first blamed on the server's refusing heavy writes. A log of each try showed no such refusal, only commits that took up to 1.7 s and were sent again.

@@ -74,6 +74,7 @@ Every run is listed. `verify/promises/run.sh SEED CHECK` repeats one. It has not
 | PostgreSQL, each of 25 faults and the four orders | 750104 | passed, with 36,096. Accepting the loss gave up 42 |
 | Redis, the four orders | 750102, 750109, 750110 | passed each time |
 | formats 5 to 9 | | passed twice |
+| the audit, both labs and the rolling upgrade again, later, on ten cores of their own | 750201 | all four passed. The longest wait in the labs was 0.56 s |
 | the rolling upgrade | 750105 | passed. No lease was lost, and the longest wait was 1.03 s |
 
 **The audit's misses.** The leader lost its large packets at 12.7 s, and was replaced at 13.8 s. One Go node's four writes, sent at 12.76 s, ended at 15.2 to 15.3 s. Its reads took up to 0.44 s meanwhile.
@@ -81,7 +82,7 @@ That has the shape of [a bug that was fixed](../bugs/writes-stay-with-a-deposed-
 
 **The failsafe's lapses came from the workload,** which was not written for it. The lapse that the first run shows is of a lease granted 0.12 s before the outage, too new to have sponsors.
 In the second, a node of every circle had died 4.7 s before the outage, and a silent sponsor is dropped only after 10 s. About half of the shards had such a sponsor, which fits the count; the leases were not matched one by one.
-The manual did not state that limit, and now does. The script's workload avoids both, and its limits are unchanged.
+The manual did not state that limit, and now does. The script's workload avoids both, and its limits are unchanged. So it is easier than the one that failed, and shows the failsafe only within those two stated limits.
 
 ## Stored data and upgrades
 

@@ -129,3 +129,26 @@ With positions a handover includes the standby's lag, which the lab moves betwee
 ```
 sudo bin/tenure-lab run workloads/handovers.yaml --style riding --sample 100 --positions quorum
 ```
+
+## The large fleet
+
+The present version is `ee9bfb4e`, with quorums and a replica in each zone. The first run of `f716d47a` was stopped after ten minutes, while the VM's cores waited 998 s for their host, and has no figures.
+They waited 23 s in the last run of the present version, and at most 6 in the others. No run lost a healthy lease, and the present version lost no confirmed write.
+
+| `large-fleet.yaml`, riding | `f716d47a` | `ee9bfb4e` |
+|---|---|---|
+| verdict | none, **void**, **fail** | **fail**, **fail**, **fail** |
+| longest unled, s | none, 7.57, 6.87 | 5.89, 5.98, 6.58 |
+| longest until routed, s | | 6.15, 6.40, 6.97 |
+| the last expiry, s after the fault | | 4.21, 4.14, 4.45 |
+| longest wait | none, 1,816, 997 | 646, 570, 764 |
+| handovers' p99 | | 724, 808, 1,135 |
+| servers' cores | none, 7.94, 7.17 | 8.16, 8.04, 8.76 |
+| a server's memory, MB | none, 2,885, 2,875 | 1,995, 2,034, 2,058 |
+| routers are filled, s | none, 9.5, 10.8 | 4.0, 4.0, 4.2 |
+
+The limit of 4.5 s was missed each time, and that of 2,000 MB twice. From the first expiry to the last grant took 2.7 to 3.4 s, or 4 to 5 µs a shard, where the target is 1.5.
+
+```
+sudo bin/tenure-lab run workloads/large-fleet.yaml --style riding --sample 100 --positions quorum --spread
+```

@@ -38,7 +38,7 @@ Of 240 simulated squeezes, the same three failed before and after.
 
 **What it costs.** A flush that applies a storm takes about 6 ms, where it took 1.5. A holder that comes back in the middle of its shard's auction is not asked, so it does not win by writes that were never confirmed.
 
-**What is left.** [On the 27 machines](../runs/lost-zone-again.md), four runs of the mended build lost no lease, and seemed to gain 1.5 to 2 s. The fifth had a leader with half of its CPU stolen, and collapsed when the zone came back.
+**What is left.** [On the 27 machines](../runs/lost-zone-again.md), four runs of the mended build lost no lease, and seemed to gain 1.5 to 2 s. The fifth had a leader with nearly half of its CPU stolen, and collapsed when the zone came back.
 That was a different failure: heartbeats were late, on full links and on their way to the loop, and healthy leases lapsed. Slowing the loop alone did not show it, and it has no test.
 On 32 quiet cores the changes [gained nothing that we can show](../runs/against-format-9.md#the-large-fleet).
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,15 +46,15 @@ func (c *holdCommand) inspectOne(ctx context.Context, shard sidecar.Shard) (pid 
 	if pids, _ := db.Processes(ctx); len(pids) > 0 {
 		pid = pids[0]
 	}
-	stored, err := db.Shard(ctx)
-	if err != nil {
+	seen, err := db.Observe(ctx, shard.Quorum)
+	if seen.Data == database.Unknown {
 		return pid, nil
 	}
-	if stored == "" {
-		err = db.Verify(ctx, shard.Quorum)
-	} else {
-		err = database.Config{URL: shard.Database, Shard: shard.Shard}.CheckShard(stored)
+	act := database.Act{Purpose: database.ToStand, Quorum: shard.Quorum}
+	if seen.Data == database.Led {
+		act.Purpose, err = database.ToDemote, nil
 	}
+	err = cmp.Or(database.Config{URL: shard.Database, Node: c.Node, Shard: shard.Shard}.Terms().Admit(act, seen), err)
 	if !errors.Is(err, database.ErrUnsuitable) {
 		return pid, nil
 	}

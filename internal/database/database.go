@@ -7,6 +7,9 @@
 //
 //   - The database never starts as a primary, whether it was killed while it led or while it was being promoted.
 //   - A promotion does its work over one connection, so that it cannot go on in a database that has been killed and restarted.
+//
+// A driver observes, and does not judge. Before it reads a position, promotes, demotes or follows, it makes an [Observation] over the
+// connection that will act, and changes nothing unless its [Guard] admits that. What it cannot see, it reports as unknown.
 package database
 
 import (
@@ -26,40 +29,47 @@ import (
 // Promote, Demote and Follow never run beside one another, nor beside a Position that is for a vacancy. The others may be
 // called at any time. No error has a password in it.
 type Database interface {
-	// Verify checks the settings that safety rests on, given the quorum that the shard is to have, which may be zero. It is called whenever
-	// the database has started. An error that matches [ErrUnsuitable] keeps `tenure hold` from starting, or later makes the node unfit.
-	Verify(ctx context.Context, quorum client.Quorum) error
-
-	// Shard returns the name that the last promotion stored in the replicated data. It is empty if Tenure has never led that data.
-	Shard(ctx context.Context) (string, error)
+	// Observe looks at the replica afresh, given the quorum that the shard is to have, which may be zero. It changes no data and no role,
+	// starts nothing, and is cheap, since it is called every few seconds. If the server is down, it fails, and still fills in what the
+	// files show. A login that is refused matches [ErrUnsuitable].
+	Observe(ctx context.Context, quorum client.Quorum) (Observation, error)
 
 	// Processes returns the ids of the processes on this machine without which the database cannot lead. The end of the oldest counts as
 	// the database's death. Unless there is only one, it is called with each Check.
 	Processes(ctx context.Context) ([]int, error)
 
-	// Position covers all that the replica has received, and is never lower after a restart unless writes were lost. It works on a primary
-	// too. If the shard is vacant, the replica first stops receiving, until the next Follow.
+	// Position covers all that the replica has received, counts only what a holder wrote, and is never lower after a restart unless writes
+	// were lost. It works on a primary too. If the shard is vacant, the replica first stops receiving, until the next Follow. It ends in
+	// bounded time: a replica that is stuck gives what it has applied, and the rest as unsure.
 	Position(ctx context.Context, vacant bool) (client.Position, error)
 
 	// Promote stores the token and the shard's name in the replicated data, and only then lets the database take other writes. It may be
 	// called again with the same token, after a Demote. If ctx ends first, the database is killed.
 	Promote(ctx context.Context, p Promotion) error
 
-	// Check succeeds while the database leads and can take writes. It is called twice a second. It must not fail for want of standbys.
+	// Check succeeds while the database leads, has its token, and can commit and log a write. It restores whatever the driver has set and
+	// somebody has undone. It is called twice a second, and must not fail for want of standbys. An error that matches [ErrBusy] is waited
+	// out, one that matches [ErrUnsafe] ends the reign at once, and any other does so if it recurs.
 	Check(ctx context.Context) error
 
 	// SetQuorum returns once the primary confirms no write that the quorum lacks. A zero quorum has it wait for no standby. `tenure hold`
 	// tells the cluster before or after, as safety requires.
 	SetQuorum(ctx context.Context, quorum client.Quorum) error
 
-	// Demote returns nil once the database confirms no more writes, which is also so if it does not run. It leaves a standby alone.
+	// Demote returns nil once the database confirms no more writes, which is also so if it does not run. It ends every session that could
+	// write, and waits until those have gone. It leaves a standby alone.
 	// Standbys should still be able to fetch what it has, and its Position is read next.
 	Demote(ctx context.Context) error
 
 	// Follow returns nil once the replica receives from the holder. It is called at the grant, when the holder may not have been promoted
 	// yet, and again after any error, restart or vacancy. It is cheap, and disturbs nothing, if the replica already follows. Its ctx ends
-	// as soon as there is something else to do.
+	// as soon as there is something else to do. It fails if the link has gone silent. It connects no replica that may have forked, since
+	// that would confirm writes which it cannot keep.
 	Follow(ctx context.Context, holder Holder) error
+
+	// PrepareRebuild returns nil only if it has just shown that the data is missing, or is a copy of this holder's shard, and that the guard
+	// admits [ToRebuild]. It returns what the rebuild hook needs in its environment to find that very data, as NAME=VALUE.
+	PrepareRebuild(ctx context.Context, holder Holder) (env []string, err error)
 
 	// Close lets go of the connections, and leaves the database as it is.
 	Close()
@@ -86,6 +96,16 @@ var (
 	ErrBehind = errors.New("the database is behind the position at which it was chosen")
 	// ErrNeedsRebuild is returned by Follow if no later try can succeed with the data that the replica has.
 	ErrNeedsRebuild = errors.New("the replica cannot follow the holder, and needs a rebuild")
+	// ErrForked means that the data has, or may have, what no holder wrote. It neither leads nor counts for a quorum.
+	ErrForked = fmt.Errorf("%w: its data is not only what the shard's holders wrote", ErrNeedsRebuild)
+	// ErrForeign means that nothing shows the data to be this shard's. Only an operator may erase it.
+	ErrForeign = fmt.Errorf("%w: its data is not known to be this shard's, and is left alone", ErrNeedsRebuild)
+	// ErrUnknown means that the driver could not see whose the data is.
+	ErrUnknown = errors.New("it is not yet known whose data it has")
+	// ErrBusy is Check's word for a database that is alive, and too busy to be checked.
+	ErrBusy = errors.New("the database is busy")
+	// ErrUnsafe is Check's word for a primary that may confirm writes which a failover would lose. It is killed, and has no last position.
+	ErrUnsafe = errors.New("the database may confirm writes that its standbys cannot get")
 )
 
 // Config is what a driver is opened with. Opening makes no connection, since the database may be down.
@@ -95,20 +115,17 @@ type Config struct {
 	// Node is the name that this replica has among a quorum's members.
 	Node, Shard string
 	Log         *slog.Logger
+	// Guard is never nil in a driver. drivers.Open gives one that has none the shard's [Terms].
+	Guard Guard
+}
+
+// Terms returns those of the shard.
+func (c Config) Terms() Terms {
+	return Terms{Node: c.Node, Shard: c.Shard, RenamedFrom: c.URL.Query().Get(RenamedFrom)}
 }
 
 // RenamedFrom is the setting of any driver's URL that lets a shard take over another's data.
 const RenamedFrom = "renamed-from"
-
-// CheckShard fails if the shard's name that is stored in the data is another than ours. Under a second name the database would be promoted
-// beside its own primary.
-func (c Config) CheckShard(stored string) error {
-	if stored == "" || stored == c.Shard || stored == c.URL.Query().Get(RenamedFrom) {
-		return nil
-	}
-	return fmt.Errorf("%w: %w, %s; to rename that, stop tenure hold beside all of its replicas, add %s=%s to each URL's query, "+
-		"and start the last holder first", ErrUnsuitable, ErrOtherShard, stored, RenamedFrom, url.QueryEscape(stored))
-}
 
 // A Promotion is the order to lead.
 type Promotion struct {
@@ -121,7 +138,7 @@ type Promotion struct {
 	Held func() error
 }
 
-// Admit is the check that every promotion must pass. A driver connects, reads the position over that connection, and changes nothing unless
+// Admit is the check that every promotion must pass, after the guard's. A driver connects, reads the position over that connection, and changes nothing unless
 // this returns nil. A database that was killed and lost writes before the connection was made is then refused. One that is killed later
 // breaks the connection, and so the promotion.
 func (p Promotion) Admit(present client.Position) error {

@@ -203,9 +203,8 @@ func (k *keeper) verify(ctx context.Context) error {
 		return nil
 	}
 	return k.db.ask(ctx, k.db.CheckTime, func(ctx context.Context, d database.Database) error {
-		stored, unread := d.Shard(ctx)
-		ours := database.Config{URL: k.wish().Database, Shard: k.db.Shard}
-		return cmp.Or(ours.CheckShard(stored), d.Verify(ctx, k.wish().Quorum), unread)
+		ours := database.Config{URL: k.wish().Database, Node: k.db.Node, Shard: k.db.Shard}
+		return database.Examine(ctx, d, ours.Terms(), k.wish().Quorum)
 	})
 }
 
@@ -252,8 +251,13 @@ func (k *keeper) rebuild(era context.Context, holder client.Route) error {
 		return err
 	}
 	return k.steer(era, func() error {
+		source := database.Holder{Route: holder, Quorum: k.wish().Quorum}
+		env, err := k.db.database(hooks{}).PrepareRebuild(era, source)
+		if err != nil {
+			return err
+		}
 		k.db.log().Warn("rebuilding the database", "holder", holder.Node)
-		err := hooks{db: k.db, place: noPlace}.runMarked(k.life, "rebuild", k.db.Rebuild, holderEnv(database.Holder{Route: holder})...)
+		err = hooks{db: k.db, place: noPlace}.runMarked(k.life, "rebuild", k.db.Rebuild, append(holderEnv(source), env...)...)
 		if err = cmp.Or(err, k.change(func() error { return k.tellRestart(k.life) })); err != nil {
 			return err
 		}

@@ -27,10 +27,12 @@ type hooks struct {
 
 // Hooks have no settings that could be checked or changed, and keep no connection.
 
-func (hooks) Verify(context.Context, client.Quorum) error    { return nil }
-func (hooks) Shard(context.Context) (string, error)          { return "", nil }
-func (hooks) SetQuorum(context.Context, client.Quorum) error { return nil }
-func (hooks) Close()                                         {}
+func (hooks) Observe(context.Context, client.Quorum) (database.Observation, error) {
+	return database.Observation{}, errors.ErrUnsupported
+}
+func (hooks) PrepareRebuild(context.Context, database.Holder) ([]string, error) { return nil, nil }
+func (hooks) SetQuorum(context.Context, client.Quorum) error                    { return nil }
+func (hooks) Close()                                                            {}
 
 func (h hooks) Processes(ctx context.Context) ([]int, error) {
 	printed, err := h.output(ctx, "pids", h.db.Pids)

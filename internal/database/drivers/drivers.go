@@ -19,6 +19,9 @@ import (
 
 // Open returns the driver for the URL's scheme. It makes no connection.
 func Open(c database.Config) (database.Database, error) {
+	if c.Guard == nil {
+		c.Guard = c.Terms()
+	}
 	own, query := *c.URL, c.URL.Query()
 	query.Del(database.RenamedFrom)
 	own.RawQuery = query.Encode()

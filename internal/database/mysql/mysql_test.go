@@ -253,7 +253,7 @@ func crashedStandbyKeepsWhatItConfirmed(a, b, c *replica) {
 		b.t.Fatalf("it is at %v, and the one that lacks its six writes at %v", p, behind)
 	}
 	b.await("@@slave_parallel_mode = 'optimistic'")
-	b.must(b.Verify(b.ctx(), twoOfThree))
+	b.must(database.Examine(b.ctx(), b, database.Terms{Node: "b"}, twoOfThree))
 	b.lead(6, c)
 	b.write(8)
 	c.awaitRows(8)
@@ -289,10 +289,10 @@ func selfStarterIsRefused(a, b, _ *replica) {
 	b.kill()
 	b.start("--skip-slave-start=0")
 	b.must(b.follow(a, 5))
-	if err := b.Verify(b.ctx(), twoOfThree); !errors.Is(err, database.ErrUnsuitable) || !strings.Contains(err.Error(), "skip_slave_start") {
+	if err := database.Examine(b.ctx(), b, database.Terms{Node: "b"}, twoOfThree); !errors.Is(err, database.ErrUnsuitable) || !strings.Contains(err.Error(), "skip_slave_start") {
 		b.t.Fatal(err)
 	}
-	b.must(b.Verify(b.ctx(), client.Quorum{}))
+	b.must(database.Examine(b.ctx(), b, database.Terms{Node: "b"}, client.Quorum{}))
 }
 
 // With two commits waiting, the primary writes no third, whose answer would do for all.
@@ -490,20 +490,20 @@ func unsuitableServerIsRefused(a, b, _ *replica) {
 			a.t.Errorf("in place of %q it gave %v", cure, err)
 		}
 	}
-	a.must(a.Verify(a.ctx(), twoOfThree))
-	refused(a.open("hunter2").Verify(a.ctx(), twoOfThree), "password")
+	a.must(database.Examine(a.ctx(), a, database.Terms{Node: "a"}, twoOfThree))
+	refused(database.Examine(a.ctx(), a.open("hunter2"), database.Terms{Node: "a"}, twoOfThree), "password")
 	refused(a.SetQuorum(a.ctx(), client.Quorum{Members: twoOfThree.Members, Copies: 3}), "copies=2")
 	for _, c := range []struct{ name, good string }{{"innodb_flush_log_at_trx_commit", "3"}, {"sync_binlog", "1"}, {"gtid_strict_mode", "1"}} {
 		a.must(a.exec("SET GLOBAL " + c.name + " = 0"))
-		refused(a.Verify(a.ctx(), twoOfThree), c.name)
+		refused(database.Examine(a.ctx(), a, database.Terms{Node: "a"}, twoOfThree), c.name)
 		a.must(a.exec("SET GLOBAL " + c.name + " = " + c.good))
 	}
 	a.must(a.exec("SET STATEMENT sql_log_bin = 0 FOR REVOKE GRANT OPTION ON *.* FROM tenure"))
-	refused(a.Verify(a.ctx(), client.Quorum{}), "GRANT OPTION")
+	refused(database.Examine(a.ctx(), a, database.Terms{Node: "a"}, client.Quorum{}), "GRANT OPTION")
 	b.kill()
 	b.start("--read-only=0")
 	b.must(b.Demote(b.ctx()))
-	refused(b.open(password).Verify(b.ctx(), client.Quorum{}), "read_only")
+	refused(database.Examine(b.ctx(), b.open(password), database.Terms{Node: "b"}, client.Quorum{}), "read_only")
 }
 
 func longStatementIsEnded(a, _, _ *replica) {

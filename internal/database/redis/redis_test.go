@@ -468,19 +468,19 @@ func TestDataFromBeforeTenureWinsAndIsNeverReplaced(t *testing.T) {
 func TestAnUnsuitableServerIsRefusedWithTheCure(t *testing.T) {
 	t.Parallel()
 	a := newReplica(t, "a")
-	a.must(a.Verify(a.ctx(), twoOfThree))
+	a.must(database.Examine(a.ctx(), a, database.Terms{Node: "a"}, twoOfThree))
 	for _, c := range []struct{ name, bad, good string }{
 		{"appendfsync", "everysec", "always"}, {"no-appendfsync-on-rewrite", "yes", "no"},
 		{"replica-read-only", "no", "yes"}, {"replica-serve-stale-data", "no", "yes"},
 	} {
 		a.run("CONFIG", "SET", c.name, c.bad)
-		if err := a.Verify(a.ctx(), twoOfThree); !errors.Is(err, database.ErrUnsuitable) || !strings.Contains(err.Error(), c.name+" "+c.good) {
+		if err := database.Examine(a.ctx(), a, database.Terms{Node: "a"}, twoOfThree); !errors.Is(err, database.ErrUnsuitable) || !strings.Contains(err.Error(), c.name+" "+c.good) {
 			t.Errorf("%s %s gave %v", c.name, c.bad, err)
 		}
 		a.run("CONFIG", "SET", c.name, c.good)
 	}
 	for _, wrong := range []string{"", "hunter2"} {
-		if err := a.open(wrong).Verify(a.ctx(), twoOfThree); !errors.Is(err, database.ErrUnsuitable) || strings.Contains(err.Error(), "hunter2") {
+		if err := database.Examine(a.ctx(), a.open(wrong), database.Terms{Node: "a"}, twoOfThree); !errors.Is(err, database.ErrUnsuitable) || strings.Contains(err.Error(), "hunter2") {
 			t.Errorf("the password %q gave %v", wrong, err)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/database"
+	"tenure/internal/process/procstat"
 )
 
 // An instance is one run of a database. It is known by the oldest process that the pids hook names, since workers come and go.
@@ -22,7 +23,8 @@ type instance struct {
 	began uint64 // In the kernel's ticks since the boot.
 }
 
-func (i instance) runs() bool { return i.pid != 0 && instanceOf(i.pid) == i }
+// runs is true unless the process is shown to have ended.
+func (i instance) runs() bool { return procstat.Runs(i.pid, i.began) }
 
 // instances is what a keeper knows of its database's restarts. It stays zero without both a pids hook and a position hook.
 type instances struct {

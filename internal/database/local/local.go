@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"tenure/internal/database"
+	"tenure/internal/process/procstat"
 )
 
 // Dial connects to a server, and refuses one on another machine, whose process id would name an unrelated process here.
@@ -35,18 +36,10 @@ type Process struct {
 	seen atomic.Pointer[procfs.ProcStat]
 }
 
-func stat(pid int) (stat procfs.ProcStat) {
-	if p, err := procfs.NewProc(pid); err == nil {
-		stat, _ = p.Stat() // It is zero for one that has ended.
-	}
-	return stat
-}
-
+// running returns the server's process unless that is shown to have ended.
 func (p *Process) running() []int {
-	if seen := p.seen.Load(); seen != nil {
-		if now := stat(seen.PID); now.Starttime == seen.Starttime && now.State != "Z" {
-			return []int{seen.PID}
-		}
+	if seen := p.seen.Load(); seen != nil && procstat.Runs(seen.PID, seen.Starttime) {
+		return []int{seen.PID}
 	}
 	return nil
 }
@@ -61,9 +54,11 @@ func (p *Process) Find(ask func() (int, error), words ...string) ([]int, error) 
 	if err != nil {
 		return nil, err
 	}
-	found := stat(pid)
-	if found.PID == 0 {
+	found, err := procstat.Read(pid)
+	if errors.Is(err, procstat.ErrEnded) {
 		return nil, fmt.Errorf("it is process %d, which has ended or is in a container; tenure hold must see the same processes", pid)
+	} else if err != nil {
+		return nil, err
 	}
 	if !slices.ContainsFunc(words, func(word string) bool { return strings.Contains(found.Comm, word) }) {
 		return nil, fmt.Errorf("%w: it says that it is process %d, and here that is %s; if it is in a container, "+

@@ -42,7 +42,11 @@ type holdCommand struct {
 	// else the servers, if they agree, give the id. Turn it on after a restore or a recovery. See journal/disks/restores.md.
 	ClusterID string `placeholder:"ID" help:"The only cluster to join. Give it after a restore, which changes the id."`
 
-	Database     string `placeholder:"URL" help:"Steers Redis, PostgreSQL or MariaDB with no hooks: redis://, postgres:// or mysql://. Give its password as ?password-file=FILE."`
+	Database string `placeholder:"URL" help:"Steers Redis, PostgreSQL or MariaDB with no hooks: redis://, postgres:// or mysql://. Give its password as ?password-file=FILE."`
+	// NoQuorum gains a shard that takes writes with no standby, and fails over to whichever is left. It is off because a failover then loses
+	// the writes that no standby had yet. Turn it on if that is acceptable. See journal/bugs/no-quorum-by-default.md.
+	NoQuorum bool `help:"A driver's shard may have no quorum, though a failover then loses the writes that no standby has yet. This or copies and members in the --shards-file is required."`
+
 	HealthListen string `placeholder:"ADDR" help:"Answers GET /primary/SHARD and /replica/SHARD there, with 200 or 503."`
 	// PeerListen gains primaries that go on through an outage of Tenure. It is off because it needs a port between nodes and a disk that
 	// lasts. Turn it on if every replica's machine has both. See journal/leases/failsafe.md.
@@ -95,6 +99,9 @@ type holdCommand struct {
 	StopIsFinal bool `help:"--promote can be killed, and --stop cancels whatever it has set going, so an interrupted promotion need not be waited out."`
 }
 
+var errNoQuorum = errors.New("a failover would lose the writes that no standby has yet. Give the shard a quorum, as in the --shards-file line " +
+	"`orders database=URL copies=2 members=db-1,db-2,db-3`, or give --no-quorum if that loss is acceptable")
+
 func (c *holdCommand) Validate(parsed *kong.Context) error {
 	for _, shard := range c.Shards {
 		if shard != strings.Trim(shard, ",") { // It would lead "orders," beside the node that leads "orders".
@@ -126,6 +133,8 @@ func (c *holdCommand) Validate(parsed *kong.Context) error {
 		return errors.New("a driver needs Linux")
 	case !canBeFollowed(c.Address): // The error does not quote it, since a URL may have a password.
 		return errors.New("a driver needs --address, the name or IP address by which the other replicas reach this machine, as in --address db-1.internal")
+	case c.Database != "" && !c.NoQuorum:
+		return errNoQuorum
 	}
 	return nil
 }
@@ -222,8 +231,8 @@ func (c *holdCommand) Run(ctx context.Context, p *program) error {
 	o := sidecar.Options{
 		Host: host, Shards: shards.get, Changed: shards.changed, WatchStandbys: c.WatchStandbys,
 		Hooks: c.hooks(), HealthAddress: c.HealthListen,
-		Open: func(shard sidecar.Shard) database.Database {
-			db, _ := c.open(shard, host.Log) // It was tried when the shard was read.
+		Open: func(shard sidecar.Shard, guard database.Guard) database.Database {
+			db, _ := c.open(shard, guard, host.Log) // It was tried when the shard was read.
 			return db
 		},
 		Node: client.Config{Name: c.Node, Address: c.Address, Zone: c.Zone, TTL: c.TTL, Failsafe: client.Failsafe{Listen: c.PeerListen, Advertise: c.PeerAddress}},

@@ -14,14 +14,14 @@ import (
 
 // inspect asks the shards' databases about mistakes that their URLs do not show, before any is demoted or handed over.
 // It changes nothing, and passes over a database that does not answer.
-func (c *holdCommand) inspect(shards []sidecar.Shard) error {
+func (c *holdCommand) inspect(shards []sidecar.Shard, reload bool) error {
 	ctx, cancel := context.WithTimeout(context.Background(), c.hooks().CheckTime)
 	defer cancel()
 	pids, flaws := make([]int, len(shards)), make([]error, len(shards))
 	var asking sync.WaitGroup
 	for i, shard := range shards {
 		if shard.Database != nil {
-			asking.Go(func() { pids[i], flaws[i] = c.inspectOne(ctx, shard) })
+			asking.Go(func() { pids[i], flaws[i] = c.inspectOne(ctx, shard, reload) })
 		}
 	}
 	asking.Wait()
@@ -35,10 +35,11 @@ func (c *holdCommand) inspect(shards []sidecar.Shard) error {
 	return errors.Join(flaws...)
 }
 
-// inspectOne refuses the settings only of data that Tenure has never led, which may be a primary in use. Any other primary has no lease,
-// and must be demoted whatever its settings are. The id is zero if the server has not given one.
-func (c *holdCommand) inspectOne(ctx context.Context, shard sidecar.Shard) (pid int, _ error) {
-	db, err := c.open(shard, slog.New(slog.DiscardHandler))
+// inspectOne refuses the settings only of data that Tenure has never led, which may be a primary in use. Any other primary has no lease at
+// the start, and must be demoted whatever its settings are. A reload also refuses a login that does not work, since the one in use may.
+// The id is zero if the server has not given one.
+func (c *holdCommand) inspectOne(ctx context.Context, shard sidecar.Shard, reload bool) (pid int, _ error) {
+	db, err := c.open(shard, nil, slog.New(slog.DiscardHandler))
 	if err != nil {
 		return 0, err
 	}
@@ -46,15 +47,17 @@ func (c *holdCommand) inspectOne(ctx context.Context, shard sidecar.Shard) (pid 
 	if pids, _ := db.Processes(ctx); len(pids) > 0 {
 		pid = pids[0]
 	}
+	terms := database.Config{URL: shard.Database, Node: c.Node, Shard: shard.Shard}.Terms()
 	seen, err := db.Observe(ctx, shard.Quorum)
-	if seen.Data == database.Unknown {
-		return pid, nil
+	if !reload && seen.Data != database.Unled && seen.Data != database.Empty {
+		err = nil
 	}
-	act := database.Act{Purpose: database.ToStand, Quorum: shard.Quorum}
-	if seen.Data == database.Led {
-		act.Purpose, err = database.ToDemote, nil
+	switch seen.Data {
+	case database.Led:
+		err = cmp.Or(terms.Admit(database.Act{Purpose: database.ToDemote}, seen), err)
+	case database.Unled, database.Empty:
+		err = cmp.Or(terms.Admit(database.Act{Purpose: database.ToStand, Quorum: shard.Quorum}, seen), err)
 	}
-	err = cmp.Or(database.Config{URL: shard.Database, Node: c.Node, Shard: shard.Shard}.Terms().Admit(act, seen), err)
 	if !errors.Is(err, database.ErrUnsuitable) {
 		return pid, nil
 	}

@@ -51,7 +51,7 @@ func (l *shardList) load() error {
 			return fmt.Errorf("--database: %w", err)
 		}
 	}
-	if err := c.inspect(shards); err != nil {
+	if err := c.inspect(shards, false); err != nil {
 		return err
 	}
 	l.shards.Store(&shards)
@@ -78,7 +78,7 @@ func (l *shardList) readFile() error {
 	defer file.Close()
 	shards, err := l.command.parseShards(file)
 	if err == nil {
-		err = l.command.inspect(shards)
+		err = l.command.inspect(shards, l.shards.Load() != nil)
 	}
 	if err != nil {
 		return fmt.Errorf("the shards file %s: %w", l.command.ShardsFile, err)
@@ -96,15 +96,15 @@ func (c *holdCommand) setDatabase(shard *sidecar.Shard, text string) (err error)
 	if shard.Database, err = drivers.ParseURL(text); err != nil {
 		return err
 	}
-	db, err := c.open(*shard, slog.New(slog.DiscardHandler))
+	db, err := c.open(*shard, nil, slog.New(slog.DiscardHandler))
 	if err == nil {
 		db.Close()
 	}
 	return err
 }
 
-func (c *holdCommand) open(shard sidecar.Shard, log *slog.Logger) (database.Database, error) {
-	return drivers.Open(database.Config{URL: shard.Database, Node: c.Node, Shard: shard.Shard, Log: log.With("shard", shard.Shard)})
+func (c *holdCommand) open(shard sidecar.Shard, guard database.Guard, log *slog.Logger) (database.Database, error) {
+	return drivers.Open(database.Config{URL: shard.Database, Node: c.Node, Shard: shard.Shard, Guard: guard, Log: log.With("shard", shard.Shard)})
 }
 
 // parseShards refuses a file with no shard, since that is what a reader finds while many editors are saving one.
@@ -143,6 +143,11 @@ func (c *holdCommand) parseShards(file io.Reader) (shards []sidecar.Shard, _ err
 	}
 	if len(shards) == 0 {
 		return nil, errors.New("it names no shard; to give up the last one, stop tenure hold")
+	}
+	for _, shard := range shards {
+		if shard.Database != nil && shard.Quorum.Copies == 0 && !c.NoQuorum {
+			return nil, fmt.Errorf("line %d: %w", lineOf[shard.Shard], errNoQuorum)
+		}
 	}
 	return shards, nil
 }

@@ -90,8 +90,22 @@ func TestTwoShardsShareNoServerAndNoPort(t *testing.T) {
 		{"fd00::1", "redis:///run/a", "redis:///run/b", "<nil>"},
 	} {
 		text := "orders database=" + c.first + "\ncarts database=" + c.second
-		if _, err := (&holdCommand{ShardsFile: "shards", Address: c.address}).parseShards(strings.NewReader(text)); !strings.Contains(fmt.Sprint(err), c.want) {
+		if _, err := (&holdCommand{ShardsFile: "shards", Address: c.address, NoQuorum: true}).parseShards(strings.NewReader(text)); !strings.Contains(fmt.Sprint(err), c.want) {
 			t.Errorf("%q at %s gives %v, want %q", text, c.address, err, c.want)
+		}
+	}
+}
+
+func TestADriversShardNeedsAQuorumOrLeaveToDoWithout(t *testing.T) {
+	const text = "orders database=redis://127.0.0.1:6379 copies=2 members=a,b,c\ncarts database=redis://127.0.0.1:6380"
+	for _, noQuorum := range []bool{false, true} {
+		shards, err := (&holdCommand{ShardsFile: "shards", NoQuorum: noQuorum}).parseShards(strings.NewReader(text))
+		if noQuorum && (err != nil || shards[0].Quorum.Copies != 2) || !noQuorum && !strings.Contains(fmt.Sprint(err), "line 2: a failover would lose") {
+			t.Errorf("with --no-quorum=%v the file gives %v, %v", noQuorum, shards, err)
+		}
+		c := &holdCommand{Shards: []string{"orders"}, Database: "redis://127.0.0.1", TTL: time.Minute, PromoteTime: time.Minute, Address: "db-1", NoQuorum: noQuorum}
+		if err := c.Validate(nil); runtime.GOOS == "linux" && (err == errNoQuorum) == noQuorum {
+			t.Errorf("with --no-quorum=%v, --database gives %v", noQuorum, err)
 		}
 	}
 }

@@ -80,6 +80,12 @@ type Restarter interface {
 	DemotesByRestarting()
 }
 
+// A Saver is a Database that may stop answering while it writes out data that it has nowhere else on its disk.
+type Saver interface {
+	// IsSaving reports whether it is getting on with that. It then keeps its lease, and is not killed.
+	IsSaving(ctx context.Context) bool
+}
+
 // A Copier is a Database that has no Position while its data is missing, or is a copy that needs more from a holder.
 type Copier interface {
 	// IsBlank reports whether the data is missing, or is another replica's with which this one has confirmed nothing. A quorum then

@@ -86,9 +86,9 @@ func (t Terms) Admit(act Act, seen Observation) error {
 	case ToRead:
 		return checkDescent(seen)
 	case ToStand:
-		return cmp.Or(checkDescent(seen), t.checkSettings(act.Quorum, seen))
+		return cmp.Or(checkDescent(seen), checkFlaw(seen), t.CheckQuorum(act.Quorum))
 	case ToLead:
-		return cmp.Or(checkDescent(seen), t.checkSettings(act.Quorum, seen), checkOrder(act.Token, seen))
+		return cmp.Or(checkDescent(seen), checkFlaw(seen), t.CheckQuorum(act.Quorum), checkOrder(act.Token, seen))
 	case ToFollow:
 		return cmp.Or(checkOrder(act.Token, seen), checkDescent(seen))
 	case ToCopy:
@@ -132,11 +132,11 @@ func checkOrder(token uint64, seen Observation) error {
 	return nil
 }
 
-func (t Terms) checkSettings(quorum client.Quorum, seen Observation) error {
+func checkFlaw(seen Observation) error {
 	if seen.Flaw != nil {
 		return fmt.Errorf("%w: %w", ErrUnsuitable, seen.Flaw)
 	}
-	return t.CheckQuorum(quorum)
+	return nil
 }
 
 // CheckQuorum fails if this node's database could not keep the quorum while it led.
@@ -150,12 +150,12 @@ func (t Terms) CheckQuorum(quorum client.Quorum) error {
 	return nil
 }
 
-// Examine returns nil if the replica could lead and vote under the quorum, as it is now. What the files of a server that is down show comes
-// before its being down, if that is worse.
+// Examine returns nil if the replica could lead and vote under the quorum, as it is now. If the look fails, whatever it has shown to be
+// wrong comes before that failure, which it may explain.
 func Examine(ctx context.Context, db Database, guard Guard, quorum client.Quorum) error {
 	seen, err := db.Observe(ctx, quorum)
 	if err != nil && seen.Data == Unknown {
-		return err
+		return cmp.Or(checkFlaw(seen), err)
 	}
 	return cmp.Or(guard.Admit(Act{Purpose: ToStand, Quorum: quorum}, seen), err)
 }

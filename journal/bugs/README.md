@@ -7,6 +7,9 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 
 | bug | what went wrong | now |
 |---|---|---|
+| [redis-standby-confirms-from-memory](redis-standby-confirms-from-memory.md) | just after a full copy, a standby confirms writes that a restart does not load | open |
+| [redis-retry-confirms-a-lost-write](redis-retry-confirms-a-lost-write.md) | from Redis 7.2, WAIT confirms a repeated write that changed nothing | open |
+| [redis-acl-load](redis-acl-load.md) | ACL LOAD locked the standbys out, and let a stranger confirm writes | narrowed to one check |
 | [leader-stays-behind](leader-stays-behind.md) | a slow leader never finished a zone's failover | four causes fixed; a zone's return can still swamp a starved leader |
 | [burst-takes-several-turns](burst-takes-several-turns.md) | a burst of calls is no longer taken in one turn | fixed for renewals |
 | [lease-never-ends](lease-never-ends.md) | elections keep alive a lease that nobody renews | open |
@@ -58,6 +61,15 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 
 | bug | what went wrong | now |
 |---|---|---|
+| [quorum-is-not-undone](quorum-is-not-undone.md) | a quorum that was taken out of the file stayed in the database | fixed |
+| [foreign-data-is-touched](foreign-data-is-touched.md) | another shard's data, or data from before Tenure, was overwritten, relabelled or adopted | fixed |
+| [primary-outside-its-quorum](primary-outside-its-quorum.md) | a reload gave a primary a quorum of which it was no member | fixed |
+| [no-quorum-by-default](no-quorum-by-default.md) | a driver's shard had no quorum unless it was given one, and nothing said so | fixed |
+| [redis-commands-lose-writes](redis-commands-lose-writes.md) | FUNCTION FLUSH or CONFIG REWRITE on a primary could lose confirmed writes | fixed |
+| [redis-fork-wins](redis-fork-wins.md) | a Redis standby that was promoted by hand offered its own writes as the holder's | fixed |
+| [redis-standby-counts-twice](redis-standby-counts-twice.md) | under three copies, a standby that reconnected was counted twice | fixed |
+| [redis-final-save-is-killed](redis-final-save-is-killed.md) | a Redis that was saving its only copy was taken for hung, and killed | fixed |
+| [redis-emptied-standby-votes](redis-emptied-standby-votes.md) | a standby that a failed copy had emptied answered for the quorum as if it had lost nothing | fixed |
 | [stuck-shard-is-not-listed](stuck-shard-is-not-listed.md) | a shard that waited for an operator's word was in no list | fixed |
 | [second-flag-is-dropped](second-flag-is-dropped.md) | three commands succeeded though they had dropped a part of what was typed | fixed |
 | [busy-node-misses-a-notice](busy-node-misses-a-notice.md) | a node that always had an acquire in the log was never told again | fixed |

@@ -28,14 +28,14 @@ The first design kept the stream's id in the mark, to tell whether an offset is 
 ## A master that nobody promoted
 
 `replicaof` in the configuration file prevents one, but the driver cannot check that, since it may be an argument. So standbys log in as a user that only the promotion creates, and that a restart forgets.
-`CONFIG REWRITE` on a primary defeats both, which the manual says.
+`CONFIG REWRITE` on a primary defeats both, so [the driver puts the line back](../bugs/redis-commands-lose-writes.md).
 
 ## Smaller choices
 
 - A demotion is one packet: the last mark, and `REPLICAOF` to a port where nothing can listen. The standbys stay connected and drain it, and the former primary follows later with no full copy. A pause and a `WAIT` were planned, and were not needed.
 - redigo gives a plain connection. go-redis, which more programs use, pools and reconnects by itself, and a promotion must not.
 - With HAProxy's default of three retries, a crash stopped writes for 0.54 s, though the failover took 36 ms: a connection that the dead primary had refused was held for a retry. `deploy/haproxy.cfg` now has `retries 0`.
-- A check of an idle primary is one `ROLE`. With the whole look at each check, 300 shards took 0.19 cores, and now they take 0.13.
+- A check of an idle primary is one `ROLE`. With the whole look at each check, 300 shards took 0.19 cores, and with that they took 0.13. It was [given up again](../bugs/redis-acl-load.md).
 - The rig first waited for `tenure health` between faults. That calls a shard unled for a while after it has changed hands three times, so the rig asks for the quorum instead.
 
 The figures are in [Failover managers](../../docs/evidence/databases.md).

@@ -82,6 +82,9 @@ func (t *tenure) programs(m *machine) []program {
 		return []program{{"server", "root", t.server(m).Command(t.Program, "--insecure", "--zone", m.zone, "--witness-dir", m.memory()).Args}}
 	}
 	flags := t.engine.holdFlags(m)
+	if t.noQuorum {
+		flags = append(flags, "--no-quorum")
+	}
 	if t.Failsafe {
 		flags = append(flags, "--peer-listen", m.host)
 	}

@@ -46,7 +46,7 @@ func (p pair) undriven(number int) *driven {
 func (d *driven) startHold() *process {
 	p := d.pair
 	script := `tenure=$1; shift 7; exec "$tenure" hold "$@"` // The times are left to their defaults.
-	d.process = p.hold(script, d.name, "--node", d.name, "--ttl=10s", "--address", d.host(), "--shards-file", d.name+"/shards", "--health-listen", p.healthAddress(d.number))
+	d.process = p.hold(script, d.name, "--node", d.name, "--ttl=10s", "--no-quorum", "--address", d.host(), "--shards-file", d.name+"/shards", "--health-listen", p.healthAddress(d.number))
 	return d.process
 }
 

@@ -42,6 +42,7 @@ func (db replica) check(ctx context.Context) error {
 }
 
 // keepChecking returns when ctx ends, when checkTries checks have failed in a row, or when one is late and no other has passed since it began.
+// A database that is busy is given checkTime too, and one that is unsafe no second try.
 // A check that is slow has not failed. Another is begun beside it, so that one which hangs by itself costs no failover.
 func keepChecking(ctx context.Context, checkTime time.Duration, check func(context.Context) error) error {
 	type result struct {
@@ -52,6 +53,7 @@ func keepChecking(ctx context.Context, checkTime time.Duration, check func(conte
 	defer giveUp(nil)
 	results := make(chan result, checkTries)
 	var passed time.Time
+	var busy time.Duration
 	for running, failures, next := 0, 0, time.After(onTheBeat(checkEvery)); ; {
 		select {
 		case <-ctx.Done():
@@ -70,7 +72,13 @@ func keepChecking(ctx context.Context, checkTime time.Duration, check func(conte
 			next = time.After(onTheBeat(checkEvery))
 			switch {
 			case r.err == nil:
-				failures, passed = 0, time.Now()
+				failures, busy, passed = 0, 0, time.Now()
+			case errors.Is(r.err, database.ErrUnsafe):
+				failures = checkTries
+			case errors.Is(r.err, database.ErrBusy):
+				if busy += time.Since(r.began) + checkEvery; busy >= checkTime {
+					failures = checkTries
+				}
 			case !errors.Is(r.err, errLate):
 				failures++
 			case r.began.After(passed):

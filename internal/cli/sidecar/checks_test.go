@@ -5,17 +5,19 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/iotest"
 	"time"
 
+	"tenure/internal/database"
 	"tenure/verify/bubble"
 )
 
 func TestOnlyChecksThatFailOrAllHangGiveAShardUp(t *testing.T) {
-	const checkTime, hangs, fails = 10 * time.Second, time.Hour, -1
+	const checkTime, hangs, fails, busy, unsafe = 10 * time.Second, time.Hour, -1, -2, -3
 	errSick := errors.New("sick")
 	for name, test := range map[string]struct {
 		takes  []time.Duration // Each check takes the next of these, in a cycle.
@@ -26,6 +28,9 @@ func TestOnlyChecksThatFailOrAllHangGiveAShardUp(t *testing.T) {
 		"one hangs":          {append([]time.Duration{hangs}, make([]time.Duration, 30)...), context.DeadlineExceeded, time.Minute},
 		"two in three fail":  {[]time.Duration{fails, fails, 0}, context.DeadlineExceeded, time.Minute},
 		"all fail":           {[]time.Duration{fails}, errSick, checkTries * checkEvery},
+		"it is busy for 8 s": {append(slices.Repeat([]time.Duration{busy}, 16), 0), context.DeadlineExceeded, time.Minute},
+		"it stays busy":      {[]time.Duration{busy}, database.ErrBusy, checkEvery + checkTime},
+		"it is unsafe once":  {[]time.Duration{unsafe, 0}, database.ErrUnsafe, checkEvery},
 		"the database hangs": {[]time.Duration{hangs}, errLate, checkEvery + checkTime},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -36,8 +41,8 @@ func TestOnlyChecksThatFailOrAllHangGiveAShardUp(t *testing.T) {
 				began := time.Now()
 				err := keepChecking(ctx, checkTime, func(ctx context.Context) error {
 					takes := test.takes[int(begun.Add(1)-1)%len(test.takes)]
-					if takes == fails {
-						return errSick
+					if takes < 0 {
+						return map[time.Duration]error{fails: errSick, busy: database.ErrBusy, unsafe: database.ErrUnsafe}[takes]
 					}
 					ctx, cancel := withPatience(ctx, checkTime)
 					defer cancel()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -17,6 +18,10 @@ import (
 // tending is the part of a keeper that carries out what its standby decides.
 type tending struct {
 	noted mailbox.Bell
+	guard guard
+	// looked is when keepLooking last found the database to be a sound standby, as a client.Instant. looking is held meanwhile.
+	looked  atomic.Int64
+	looking sync.Mutex
 
 	mu      sync.Mutex
 	standby standby
@@ -148,10 +153,25 @@ func (k *keeper) do(era context.Context, c chore, s standby) ending {
 	if s.leased || !s.follows && (s.holder.Token != 0 || k.recall().trouble == nil) {
 		return e
 	}
-	if e.holder, e.err = k.askHolder(era); e.err == nil && s.follows {
-		e.err = k.follow(era, e.holder, max(k.db.CheckTime, settleTime))
+	if e.holder, e.err = k.askHolder(era); e.err != nil || !s.follows {
+		return e
+	}
+	if e.err = k.follow(era, e.holder, max(k.db.CheckTime, settleTime)); e.err == nil && k.db.Driven {
+		k.guard.forget()
+		if k.recall().trouble == nil { // Otherwise it is examined next.
+			k.reconsider(era, k.verify(era)) // From here on it confirms writes, so a fall must show.
+		}
 	}
 	return e
+}
+
+// reconsider takes what a look at a sound standby has found, unless something has happened to the shard meanwhile.
+func (k *keeper) reconsider(era context.Context, trouble error) {
+	k.note(func(s *standby) {
+		if trouble != nil && era.Err() == nil {
+			s.examined(client.Now(), trouble)
+		}
+	})
 }
 
 func (k *keeper) askHolder(ctx context.Context) (client.Route, error) {
@@ -189,22 +209,14 @@ func (k *keeper) examine(leased bool) {
 		position, unread := k.db.askPosition(k.life, k.db.CheckTime)
 		err = cmp.Or(unread, err, k.checkWhole(position))
 	}
-	if err == nil {
-		err = k.verify(k.life)
+	if !leased && k.db.Driven { // A setting may be why it cannot be read.
+		if found := k.verify(k.life); err == nil || errors.Is(found, database.ErrUnsuitable) {
+			err = found
+		}
 	}
 	k.note(func(s *standby) {
 		s.examined(client.Now(), err)
 		s.unexamined = s.unexamined || !told
-	})
-}
-
-func (k *keeper) verify(ctx context.Context) error {
-	if !k.db.Driven { // Only a driver can verify settings, so hooks need not queue for this.
-		return nil
-	}
-	return k.db.ask(ctx, k.db.CheckTime, func(ctx context.Context, d database.Database) error {
-		ours := database.Config{URL: k.wish().Database, Node: k.db.Node, Shard: k.db.Shard}
-		return database.Examine(ctx, d, ours.Terms(), k.wish().Quorum)
 	})
 }
 
@@ -252,7 +264,11 @@ func (k *keeper) rebuild(era context.Context, holder client.Route) error {
 	}
 	return k.steer(era, func() error {
 		source := database.Holder{Route: holder, Quorum: k.wish().Quorum}
-		env, err := k.db.database(hooks{}).PrepareRebuild(era, source)
+		var env []string
+		err := k.db.ask(era, max(k.db.CheckTime, settleTime), func(ctx context.Context, d database.Database) (err error) {
+			env, err = d.PrepareRebuild(ctx, source)
+			return err
+		})
 		if err != nil {
 			return err
 		}

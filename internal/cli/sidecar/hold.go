@@ -150,7 +150,7 @@ type Options struct {
 	Shards  func() []Shard
 	Changed <-chan struct{}
 	// Open returns a shard's driver.
-	Open func(Shard) database.Database
+	Open func(Shard, database.Guard) database.Database
 	// HealthAddress, if it is set, is where proxies ask which databases lead.
 	HealthAddress string
 	// WatchStandbys has even a database that has not led demoted from time to time.

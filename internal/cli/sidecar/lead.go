@@ -50,6 +50,7 @@ func (k *keeper) lead(lease *client.Lease) {
 	lapsed := lease.Err() != nil && errors.Is(why, lease.Err())
 	release := !lapsed && !k.inDoubt() // A lease that has only lapsed may resume, and be promoted again.
 	r.db.log().Info("not leading", "because", why)
+	k.guard.forget()
 	k.note((*standby).released)
 	if release {
 		reason := releaseReason(why)

@@ -54,7 +54,7 @@ func (k *keeper) position(ctx context.Context) (position client.Position, err er
 	case k.recall().leased:
 		return position, errors.New("the database is being promoted or demoted")
 	default:
-		if position, err = k.standbysPosition(ctx); err != nil && k.answersAsBlank(ctx) {
+		if position, err = k.standbysPosition(ctx); err != nil && k.answersAsBlank(ctx, err) {
 			return client.Position{}, nil
 		}
 		if err != nil && last { // A database that could not lead again, such as one that is stopped, may still tell where its writes end.
@@ -98,10 +98,9 @@ func (k *keeper) standbysPosition(ctx context.Context) (client.Position, error) 
 	for {
 		known := k.instance.known()
 		position, err := k.db.read(ctx, math.MaxInt64) // The client gives up on a hook that hangs.
-		if err == nil && k.recall().trouble != nil {
-			err = k.verify(ctx)
+		if err == nil {
+			err = cmp.Or(k.checkWhole(position), k.verify(ctx))
 		}
-		err = cmp.Or(err, k.checkWhole(position))
 		if !errors.Is(err, context.Canceled) {
 			k.note(func(s *standby) { s.examined(client.Now(), err) })
 		}
@@ -140,10 +139,14 @@ func (k *keeper) tellBlank(ctx context.Context) error {
 	return err
 }
 
-// answersAsBlank lets a replica that cannot be read count towards a quorum, as an empty one. It must be unfit, or it could be chosen.
-func (k *keeper) answersAsBlank(ctx context.Context) bool {
-	copier, ok := k.db.driver.(database.Copier)
-	return ok && client.ForVacancy(ctx) && k.recall().unfit && copier.IsBlank() && k.tellBlank(ctx) == nil
+// answersAsBlank lets a replica that has no data, or none that counts, answer for a quorum as one that has lost its disk. It must be unfit,
+// or it could be chosen.
+func (k *keeper) answersAsBlank(ctx context.Context, unread error) bool {
+	if !client.ForVacancy(ctx) || !k.recall().unfit {
+		return false
+	}
+	copier, copies := k.db.driver.(database.Copier)
+	return (errors.Is(unread, database.ErrForked) || copies && copier.IsBlank()) && k.tellBlank(ctx) == nil
 }
 
 // A shortfall records a promotion during which the database restarted. The database may then have stored the token in a history that lacks

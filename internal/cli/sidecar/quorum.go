@@ -3,6 +3,7 @@ package sidecar
 import (
 	"context"
 	"errors"
+	"fmt"
 	"reflect"
 	"slices"
 	"time"
@@ -27,19 +28,20 @@ func (r *reign) findQuorum() error {
 // keepQuorum tells the cluster the quorum that the shard is to have, and again whenever that changes.
 func (r *reign) keepQuorum() {
 	k := r.keeper
-	var told client.Quorum
+	told := new(client.Quorum) // It is nil after a change that has failed, which may have been made in part.
 	var said string
 	for r.over.Err() == nil {
 		wanted := k.wish().Quorum
-		if reflect.DeepEqual(wanted, told) {
+		if told != nil && reflect.DeepEqual(wanted, *told) {
+			r.lacksQuorum.Store(false)
 			select {
 			case <-k.requorum:
 			case <-r.over.Done():
 			}
 		} else if err := r.setQuorum(r.over, wanted); err == nil {
-			told, said = wanted, ""
+			told, said = &wanted, ""
 			r.db.log().Info("the quorum is set", "copies", wanted.Copies, "members", wanted.Members)
-		} else if pause(r.over, time.Second) == nil && err.Error() != said {
+		} else if told = nil; pause(r.over, time.Second) == nil && err.Error() != said {
 			said = err.Error()
 			r.db.log().Warn("the quorum is not set yet, and is tried until it is", "because", err)
 		}
@@ -50,6 +52,9 @@ func (r *reign) keepQuorum() {
 // that both the old setting and the new one satisfy. Then the database changes, and only then is the cluster told the new quorum.
 func (r *reign) setQuorum(ctx context.Context, wanted client.Quorum) error {
 	if r.db.Driven {
+		if err := r.keeper.guard.CheckQuorum(wanted); err != nil {
+			return fmt.Errorf("%w; the shard keeps the quorum that it has, so move it to a member", err)
+		}
 		if between := keptByBoth(r.quorum, wanted); between.Copies != r.quorum.Copies || len(between.Members) != len(r.quorum.Members) {
 			if err := r.lease.SetQuorum(ctx, between); err != nil {
 				return err

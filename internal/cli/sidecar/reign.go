@@ -3,6 +3,7 @@ package sidecar
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -27,6 +28,8 @@ type reign struct {
 	firstPosition atomic.Pointer[client.Position]
 	// quorum is the one that the cluster may be relying on, for a driver's shard.
 	quorum client.Quorum
+	// lacksQuorum is set while the shard is to have a quorum, and has had none since the reign began. No writer is sent to it meanwhile.
+	lacksQuorum atomic.Bool
 	// sound has the database's processes as of the last check that it passed. died is set if they had all ended before its demotion.
 	sound named
 	died  bool
@@ -158,6 +161,7 @@ func (r *reign) serve(monitored context.Context, p *promoter, dog *watchdog, sti
 	defer enough()
 	r.served = served
 	r.sound.all.Store(db.named.all.Load())
+	r.lacksQuorum.Store(k.db.Driven && k.wish().Quorum.Copies > 0 && r.quorum.Copies == 0)
 	k.serving.Store(r)
 	defer k.serving.Store(nil)
 	chores.Go(func() { k.withdrawWhenSettled(served, r.lease, p) })
@@ -179,9 +183,25 @@ func (r *reign) serve(monitored context.Context, p *promoter, dog *watchdog, sti
 	why := context.Cause(r.over)
 	if r.noteDeath(); !r.died && releaseReason(why) == client.Planned {
 		r.tellPosition(monitored)
-		r.noteDeath()
 	}
+	r.outwaitSave(monitored)
+	r.noteDeath()
+	r.died = r.died || errors.Is(why, database.ErrUnsafe)
 	return why
+}
+
+// outwaitSave keeps the lease for a database that is writing out the only copy of its data. It could not be demoted meanwhile, and would
+// be killed.
+func (r *reign) outwaitSave(ctx context.Context) {
+	saver, saves := r.db.driver.(database.Saver)
+	for warn := sync.OnceFunc(func() { r.db.log().Warn("waiting for the database to save its data") }); saves && ctx.Err() == nil; {
+		asking, enough := context.WithTimeout(ctx, checkEvery)
+		if saves = saver.IsSaving(asking); saves {
+			warn()
+			<-asking.Done()
+		}
+		enough()
+	}
 }
 
 func (r *reign) check(ctx context.Context) error {

@@ -112,6 +112,7 @@ func (k *keeper) noteInstance(ctx context.Context) error {
 		return k.db.blame("pids", errNoProcess)
 	case k.instance.known():
 	default:
+		k.guard.forget()
 		if k.instance.isOwn(client.Now()) {
 			k.instance.isKnown(present)
 			return nil
@@ -142,6 +143,7 @@ func generation(keepers []*keeper) uint64 {
 	var all []string
 	for _, k := range keepers {
 		i := k.db.presentInstance()
+		k.guard.forget()
 		k.instance.isKnown(i)
 		if i.pid != 0 {
 			all = append(all, fmt.Sprint(k.db.Shard, i))

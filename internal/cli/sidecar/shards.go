@@ -107,7 +107,8 @@ func (s *sidecar) newKeeper(shard Shard, hasSiblings bool) *keeper {
 		},
 	}
 	if o.Driven {
-		k.db.driver, k.db.queue = o.Open(shard), nil
+		k.guard.keeper, k.guard.Terms = k, database.Config{URL: shard.Database, Node: o.Node.Name, Shard: shard.Shard}.Terms()
+		k.db.driver, k.db.queue = o.Open(shard, &k.guard), nil
 	}
 	k.closeDriver = sync.OnceFunc(k.db.database(hooks{}).Close)
 	k.tending.init(o.Hooks)
@@ -238,7 +239,7 @@ func (s *sidecar) takeUp(shards []Shard) {
 		}
 		if former != nil && former.life.Err() == nil {
 			if was := former.wished.Swap(&shard); !reflect.DeepEqual(was.Quorum, shard.Quorum) {
-				former.note((*standby).forgetHolder) // A driver's Follow is given the quorum.
+				former.note((*standby).requorum)
 			}
 			former.restand.Ring()
 			former.requorum.Ring()

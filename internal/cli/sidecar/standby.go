@@ -45,6 +45,8 @@ type standby struct {
 	following bool
 	// lost means that the database cannot follow that holder.
 	lost, rebuilding bool
+	// foreign means that its data is not known to be this shard's, so that no rebuild may erase it.
+	foreign bool
 	// trouble is why the database could not lead, and troubleSince is when that was first so.
 	trouble      error
 	troubleSince client.Instant
@@ -74,7 +76,7 @@ func (s *standby) released() {
 
 func (s *standby) forgetHolder() {
 	s.era++
-	s.holder, s.following, s.lost = client.Route{}, false, false
+	s.holder, s.following, s.lost, s.foreign = client.Route{}, false, false, false
 	s.failingSince, s.retryAt = 0, 0
 }
 
@@ -83,6 +85,12 @@ func (s *standby) heardOf(route client.Route) {
 	if route.Token != s.holder.Token && !s.leased {
 		s.forgetHolder()
 	}
+}
+
+// requorum takes a new quorum, which a driver's settings may not suit, and which its Follow is given.
+func (s *standby) requorum() {
+	s.forgetHolder()
+	s.unexamined = true
 }
 
 // died means that the database's process has ended. Whatever it comes back as may follow nobody, or may have been rebuilt.
@@ -109,7 +117,7 @@ func (s *standby) examined(now client.Instant, trouble error) {
 func (s *standby) begin(now client.Instant) (_ chore, at client.Instant) {
 	next := attend
 	switch {
-	case s.lost && s.rebuilds:
+	case s.awaitsRebuild():
 		next = rebuild
 	case !s.unexamined && (s.leased || s.following || !s.follows):
 		return noChore, mono.Never
@@ -120,6 +128,8 @@ func (s *standby) begin(now client.Instant) (_ chore, at client.Instant) {
 	s.rebuilding = next == rebuild
 	return next, now
 }
+
+func (s *standby) awaitsRebuild() bool { return s.lost && s.rebuilds && !s.foreign }
 
 // An ending is how a chore went.
 type ending struct {
@@ -145,7 +155,7 @@ func (s *standby) end(now client.Instant, e ending) {
 	}
 	s.holder = e.holder
 	s.following = e.chore == attend && e.holder.Token != 0 && e.err == nil && s.trouble == nil
-	s.lost = errors.Is(e.err, database.ErrNeedsRebuild)
+	s.lost, s.foreign = errors.Is(e.err, database.ErrNeedsRebuild), errors.Is(e.err, database.ErrForeign)
 	if e.err == nil && !s.unexamined {
 		s.failingSince, s.retryAt = 0, 0
 		return
@@ -153,7 +163,7 @@ func (s *standby) end(now client.Instant, e ending) {
 	// The wait adds at most a quarter to the time that the trouble takes to pass.
 	s.failingSince = cmp.Or(s.failingSince, now)
 	wait := min(max(now.Sub(s.failingSince)/4, s.soonest), checkEvery)
-	if e.chore == rebuild && e.err != nil || s.lost && !s.rebuilds && !s.unexamined {
+	if e.chore == rebuild && e.err != nil || s.lost && !s.awaitsRebuild() && !s.unexamined {
 		wait = settleTime
 	}
 	s.retryAt = now.Add(wait)
@@ -167,7 +177,7 @@ func (s *standby) judge(now client.Instant) {
 	switch {
 	case s.leased:
 		s.condition = pb.Replica_CONDITION_UNSPECIFIED
-	case s.lost || s.rebuilding:
+	case s.lost || s.rebuilding || errors.Is(s.trouble, database.ErrNeedsRebuild):
 		s.condition = pb.Replica_NEEDS_REBUILD
 	case s.trouble != nil:
 		s.condition = pb.Replica_DOWN

@@ -34,7 +34,7 @@ func (d *driver) allow(user string, rights ...any) command {
 }
 
 func (d *driver) allowStandby(user string) command {
-	return d.allow(user, "+psync", "+replconf", "+ping")
+	return d.allow(user, "+psync", "+sync", "+replconf", "+ping")
 }
 
 // admit returns once WAIT counts no replica that the quorum leaves out.
@@ -62,8 +62,33 @@ func (d *driver) admit(v *visit, token uint64, quorum client.Quorum) error {
 			commands = append(commands, command{"ACL", "SETUSER", user, "-replconf"})
 		}
 	}
-	_, err = v.do(append(commands, command{"PING"})...)
+	if _, err = v.do(append(commands, command{"PING"})...); err != nil || !open {
+		return err
+	}
+	return v.letOthersReplicate()
+}
+
+// letOthersReplicate gives REPLCONF back to the users that may take a copy, on a server where no quorum counts on them.
+func (v *visit) letOthersReplicate() error {
+	users, err := redis.Strings(v.do(command{"ACL", "LIST"}))
+	for _, rules := range users {
+		words := strings.Fields(rules)
+		if err != nil || !slices.Contains(words, "-replconf") {
+			continue
+		}
+		if may, _ := redis.String(v.do(command{"ACL", "DRYRUN", words[1], "PSYNC", "?", -1})); may == "OK" {
+			_, err = v.do(command{"ACL", "SETUSER", words[1], "+replconf"})
+		}
+	}
 	return err
+}
+
+// keeps reports whether what ACL LIST gives still has the logins that admit makes. ACL LOAD deletes them all, or puts back older ones.
+func keeps(users []string, token uint64, quorum client.Quorum) bool {
+	lacks := func(user string) bool {
+		return !slices.ContainsFunc(users, func(rules string) bool { return strings.HasPrefix(rules, "user "+user+" on ") })
+	}
+	return !(quorum.Copies < 2 && lacks(enroller(token))) && !slices.ContainsFunc(quorum.Members, func(node string) bool { return lacks(login(token, node)) })
 }
 
 // enrol asks a holder for a login. That is refused until it has been promoted, and under a quorum. The standby's own try shows the outcome.

@@ -2,7 +2,6 @@ package redis
 
 import (
 	"fmt"
-	"strconv"
 	"strings"
 
 	"tenure/client"
@@ -32,6 +31,8 @@ type mark struct {
 	Node, Run string
 	Durable   bool
 	Shard     string
+	// Forked says that this server has taken writes of its own since the mark. Only a full copy takes that away.
+	Forked bool
 }
 
 // tickSpan is above the bytes that can be written between two marks. It leaves room for a reign of 29 years at two marks a second.
@@ -40,19 +41,28 @@ const tickSpan = 10_000_000_000
 const (
 	library     = "tenure"
 	markPattern = "#!lua name=" + library + "\n-- epoch %d tick %d offset %d last %t node %q run %s durable %t shard %q\n"
+	forkedLine  = "-- forked\n"
 )
 
-// store returns the command that does it.
+// store returns the command that does it, for a mark of the primary's own.
 func (s *server) store(m mark) command {
 	s.stored = m
-	return command{"FUNCTION", "LOAD", "REPLACE", fmt.Sprintf(markPattern, m.Epoch, m.Tick, m.Offset, m.Last, m.Node, m.Run, m.Durable, m.Shard) +
-		"redis.register_function('tenure_mark', function() end)"} // A library must have a function.
+	return m.load()
+}
+
+func (m mark) load() command {
+	code := fmt.Sprintf(markPattern, m.Epoch, m.Tick, m.Offset, m.Last, m.Node, m.Run, m.Durable, m.Shard)
+	if m.Forked {
+		code += forkedLine
+	}
+	return command{"FUNCTION", "LOAD", "REPLACE", code + "redis.register_function('tenure_mark', function() end)"} // A library must have a function.
 }
 
 func parseMark(code string) (m mark, err error) {
 	if _, err := fmt.Sscanf(code, markPattern, &m.Epoch, &m.Tick, &m.Offset, &m.Last, &m.Node, &m.Run, &m.Durable, &m.Shard); err != nil {
 		return m, fmt.Errorf("its function library `%s` is not ours: %w", library, err)
 	}
+	m.Forked = strings.Contains(code, "\n"+forkedLine)
 	return m, nil
 }
 
@@ -75,16 +85,18 @@ func (d *driver) nextMark(v *visit, token uint64) mark {
 func (v *visit) position(node string) client.Position {
 	m, p := v.mark, v.mark.position()
 	wroteIt := m.Tick > 0 && m.Node == node
-	// A server has a backlog from the time at which it first shares a stream with another, and so a true offset.
-	knowsOffset := v.info["repl_backlog_active"] == "1" && (!wroteIt || m.Run == v.info["run_id"])
 	switch {
 	case m.Epoch == 0: // Tenure has never led this data. Its primary comes first, then that one's standbys, and the empty come last.
 		if wroteIt || m.Tick == 0 && v.hasKeys() {
 			p.Offset++
 		}
 	case m.Last:
-	case knowsOffset:
-		p.Offset += min(max(v.offset(), m.Offset)-m.Offset, tickSpan-1)
+	case v.knowsOffset(node):
+		since, sure := min(v.offset()-m.Offset, tickSpan-1), uint64(tickSpan)
+		if end := v.formerStreamsEnd(); end > m.Offset { // What came after that is a holder's only if the holder's mark is yet to come.
+			sure = end - m.Offset
+		}
+		p.Offset, p.Unsure = p.Offset+min(since, sure), since-min(since, sure)
 	case wroteIt && m.Durable:
 		p.Offset += tickSpan - 1
 	case wroteIt: // It may have lost writes that a running standby has, but is the best guess among those that have restarted.
@@ -95,10 +107,24 @@ func (v *visit) position(node string) client.Position {
 	return p
 }
 
-func (v *visit) offset() uint64 {
-	offset, _ := strconv.ParseUint(v.info["master_repl_offset"], 10, 64) // Every version gives it.
-	return offset
+// knowsOffset reports whether the server's offset is one of the stream that has the mark. A server has a backlog from the time at which it
+// first shares a stream with another. One that has restarted as a master begins a stream of its own.
+func (v *visit) knowsOffset(node string) bool {
+	restartedPrimary := v.mark.Node == node && v.mark.Run != v.info["run_id"]
+	return v.info["repl_backlog_active"] == "1" && !restartedPrimary && v.offset() >= v.mark.Offset
 }
+
+// formerStreamsEnd is the offset at which the server last went over to another stream, by a promotion of its own or of its primary's.
+func (v *visit) formerStreamsEnd() uint64 {
+	return uint64(max(number(v.info["second_repl_offset"])-1, 0))
+}
+
+// hasForked reports whether the server's offset may count writes that no holder took.
+func (v *visit) hasForked(node string) bool {
+	return v.mark.Forked || v.mark.Epoch > 0 && v.isMaster() && !v.leads() && v.knowsOffset(node) && v.offset() > v.formerStreamsEnd()
+}
+
+func (v *visit) offset() uint64 { return uint64(number(v.info["master_repl_offset"])) }
 
 func (v *visit) hasKeys() bool {
 	for field, value := range v.info {

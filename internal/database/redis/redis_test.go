@@ -56,7 +56,7 @@ func newReplica(t *testing.T, name string, settings ...string) *replica {
 
 func (r *replica) open(password string) database.Database {
 	u := &url.URL{Scheme: "redis", Host: r.address(), User: url.UserPassword("", password)}
-	db, err := Open(database.Config{URL: u, Node: r.name, Log: slog.New(slog.DiscardHandler)})
+	db, err := Open(database.Config{URL: u, Node: r.name, Shard: "orders", Log: slog.New(slog.DiscardHandler), Guard: database.Terms{Node: r.name, Shard: "orders"}})
 	r.must(err)
 	r.t.Cleanup(db.Close)
 	return db
@@ -85,10 +85,14 @@ func (r *replica) await(what string, happened func() bool) {
 	}
 }
 
+func (r *replica) conf(more ...string) string {
+	return fmt.Sprintf("bind %s\nport 16379\ndir %s\nlogfile log\nrequirepass %q\nsave ''\nappendonly yes\n"+
+		"appendfsync always\nrepl-diskless-sync-delay 0\nreplicaof 127.0.0.1 0\n%s\n", r.host, r.dir, password, strings.Join(append(r.settings, more...), "\n"))
+}
+
 func (r *replica) start(more ...string) {
 	cmd := exec.Command("redis-server", "-")
-	cmd.Stdin = strings.NewReader(fmt.Sprintf("bind %s\nport 16379\ndir %s\nlogfile log\nrequirepass %q\nsave ''\nappendonly yes\n"+
-		"appendfsync always\nrepl-diskless-sync-delay 0\nreplicaof 127.0.0.1 0\n%s\n", r.host, r.dir, password, strings.Join(append(r.settings, more...), "\n")))
+	cmd.Stdin = strings.NewReader(r.conf(more...))
 	var err error
 	r.process, err = rig.Start(cmd, nil, nil)
 	r.must(err)
@@ -293,6 +297,7 @@ func TestAnyNodeFollowsWhileThereIsNoQuorum(t *testing.T) {
 
 func TestAPrimaryThatIsNotDurableIsBehindARunningStandbyAfterARestart(t *testing.T) {
 	a, b, _ := trio(t)
+	a.must(a.SetQuorum(a.ctx(), client.Quorum{}))
 	a.run("CONFIG", "SET", "appendfsync", "everysec")
 	a.must(a.Check(a.ctx()))
 	a.write("second", 2)
@@ -468,19 +473,19 @@ func TestDataFromBeforeTenureWinsAndIsNeverReplaced(t *testing.T) {
 func TestAnUnsuitableServerIsRefusedWithTheCure(t *testing.T) {
 	t.Parallel()
 	a := newReplica(t, "a")
-	a.must(database.Examine(a.ctx(), a, database.Terms{Node: "a"}, twoOfThree))
+	a.must(database.Examine(a.ctx(), a, database.Terms{Node: "a", Shard: "orders"}, twoOfThree))
 	for _, c := range []struct{ name, bad, good string }{
 		{"appendfsync", "everysec", "always"}, {"no-appendfsync-on-rewrite", "yes", "no"},
 		{"replica-read-only", "no", "yes"}, {"replica-serve-stale-data", "no", "yes"},
 	} {
 		a.run("CONFIG", "SET", c.name, c.bad)
-		if err := database.Examine(a.ctx(), a, database.Terms{Node: "a"}, twoOfThree); !errors.Is(err, database.ErrUnsuitable) || !strings.Contains(err.Error(), c.name+" "+c.good) {
+		if err := database.Examine(a.ctx(), a, database.Terms{Node: "a", Shard: "orders"}, twoOfThree); !errors.Is(err, database.ErrUnsuitable) || !strings.Contains(err.Error(), c.name+" "+c.good) {
 			t.Errorf("%s %s gave %v", c.name, c.bad, err)
 		}
 		a.run("CONFIG", "SET", c.name, c.good)
 	}
 	for _, wrong := range []string{"", "hunter2"} {
-		if err := database.Examine(a.ctx(), a.open(wrong), database.Terms{Node: "a"}, twoOfThree); !errors.Is(err, database.ErrUnsuitable) || strings.Contains(err.Error(), "hunter2") {
+		if err := database.Examine(a.ctx(), a.open(wrong), database.Terms{Node: "a", Shard: "orders"}, twoOfThree); !errors.Is(err, database.ErrUnsuitable) || strings.Contains(err.Error(), "hunter2") {
 			t.Errorf("the password %q gave %v", wrong, err)
 		}
 	}
@@ -506,10 +511,4 @@ func TestAServerThatHangsIsNotDemotedButCanBeKilled(t *testing.T) {
 	}
 	a.kill()
 	a.must(a.Demote(a.ctx()))
-}
-
-func TestAReplicaThatIsNoMemberIsUnsuitable(t *testing.T) {
-	if err := (&driver{node: "d"}).Verify(t.Context(), twoOfThree); !errors.Is(err, database.ErrUnsuitable) {
-		t.Error(err)
-	}
 }

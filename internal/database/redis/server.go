@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/gomodule/redigo/redis"
@@ -25,6 +26,8 @@ type server struct {
 	process local.Process
 	// stored is the last mark that we have sent, unless the server has been seen not to lead since. It belongs with the connection.
 	stored mark
+	// snapshot is the file that the server writes when it saves in the foreground. It is nil if the server has an append-only file.
+	snapshot atomic.Pointer[string]
 }
 
 func newServer(u *url.URL) (*server, error) {
@@ -88,6 +91,7 @@ func (s *server) visit(ctx context.Context, do func(*visit) error) (err error) {
 		} else {
 			s.stored = mark{}
 		}
+		s.snapshot.Store(v.snapshot())
 		err = v.until(ctx, func() error { return do(v) })
 	}
 	switch {
@@ -128,7 +132,7 @@ func (v *visit) look() error {
 		command{"FUNCTION", "LIST", "LIBRARYNAME", library, "WITHCODE"},
 		command{"INFO", "server", "replication", "cluster", "keyspace"},
 		command{"CONFIG", "GET", "appendonly", "appendfsync", "no-appendfsync-on-rewrite", "repl-diskless-load", "replica-read-only",
-			"replica-serve-stale-data", "min-replicas-to-write", "maxmemory", "masteruser"},
+			"replica-serve-stale-data", "min-replicas-to-write", "maxmemory", "masteruser", "repl-ping-replica-period", "dir"},
 	)
 	if err != nil {
 		return err
@@ -138,6 +142,19 @@ func (v *visit) look() error {
 	v.info, v.config = parseInfo(info), config
 	v.mark, v.unread = readMark(replies[0])
 	return cmp.Or(infoErr, configErr)
+}
+
+func (v *visit) snapshot() *string {
+	if v.config["appendonly"] == "yes" {
+		return nil
+	}
+	return new(v.config["dir"] + "/temp-" + v.info["process_id"] + ".rdb")
+}
+
+// number is zero for a field that is missing.
+func number(field string) int64 {
+	n, _ := strconv.ParseInt(field, 10, 64)
+	return n
 }
 
 func readMark(reply any) (mark, error) {

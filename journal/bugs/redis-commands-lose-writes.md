@@ -1,0 +1,12 @@
+# redis-commands-lose-writes: FUNCTION FLUSH or CONFIG REWRITE on a primary could lose confirmed writes
+
+**Fixed.** The page warned of both, and a model that read the manual listed them.
+
+**`CONFIG REWRITE`** takes `replicaof` out of a primary's file, and saves the standbys' logins. The server could then restart as a master that its standbys copy. Each check and demotion now puts the line back.
+A server that starts as a replica of nobody gives no copy, so saved logins, and so `ACL SAVE`, do no harm. A crash within half a second of the command still restarts it as a master. Under a quorum it has every write then, and `hold` demotes it as soon as it answers.
+
+**`FUNCTION FLUSH`** erases the mark until the next check. In a failover just then, the replicas that had the flush offered epoch 0, and lost to one that was behind. Such a replica now gives no vote, so the shard waits.
+
+**Rejected.** Taking `FUNCTION FLUSH` from every user would have spared the wait, and would refuse a command that is harmless nearly always.
+
+**Tests.** `TestAPrimaryStartsAsAReplicaAfterAConfigRewrite` in `internal/database/redis`, and `TestAStandbyThatFallsIsToldOfOnce` in `internal/cli/sidecar`.

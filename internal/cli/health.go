@@ -8,7 +8,6 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/operator"
-	"tenure/internal/core/former"
 	"tenure/internal/network/certs"
 	"tenure/internal/server/problems"
 )
@@ -89,7 +88,7 @@ func examine(ctx context.Context, p *program, o *operator.Operator) (*pb.StatusR
 		}
 		for _, question := range []*pb.FindLeasesRequest{{Prefix: prefix, AtRisk: true}, {Prefix: prefix, Degraded: true}} {
 			found, err := findLeases(ctx, p, o, question)
-			if err != nil && !former.InForceAt(status.Version) { // Before that, the leader's build may not know the question.
+			if err != nil {
 				return nil, err
 			}
 			count, some := &status.Risks.Shards, &status.Risks.Some

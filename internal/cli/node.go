@@ -79,7 +79,7 @@ func (c *nodeDrain) Run(ctx context.Context, p *program, o *operator.Operator) e
 	if left.Leases > 0 {
 		return c.explainStranded(ctx, p, o)
 	}
-	if err := c.requireSafeStop(ctx, p, o, before.Version); err != nil {
+	if err := c.requireSafeStop(ctx, p, o); err != nil {
 		return err
 	}
 	return p.print(left, fmt.Sprintf("%s holds no shard, and is given one only if no other node takes it or the others are behind; `tenure node drain %[1]s --undo` lets it again", c.Node))

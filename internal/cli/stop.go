@@ -10,7 +10,6 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/operator"
-	"tenure/internal/core/wire"
 )
 
 type keepFlag struct {
@@ -76,17 +75,13 @@ func describeStop(stop *pb.Stop) string {
 }
 
 // requireSafeStop is the last step of a drain that has left its nodes with no lease. They may still have replicas that their shards need.
-func (c *nodeDrain) requireSafeStop(ctx context.Context, p *program, o *operator.Operator, version uint32) error {
+func (c *nodeDrain) requireSafeStop(ctx context.Context, p *program, o *operator.Operator) error {
 	stop, argument := &pb.Stop{Nodes: []string{c.Node}, Keep: c.Keep}, c.Node
 	if c.Zone != "" {
 		stop.Nodes, stop.Zone, argument = nil, c.Zone, "--zone "+c.Zone
 	}
 	harmed, err := findLeases(ctx, p, o, &pb.FindLeasesRequest{Stop: stop})
-	switch {
-	case pb.RefusalOf(err).GetReason() == pb.Reason_INVALID && version < wire.Version:
-		p.say("warning: the leader's build is too old to say whether the other replicas are enough")
-		return nil
-	case err != nil, len(harmed) == 0:
+	if err != nil || len(harmed) == 0 {
 		return err
 	}
 	return fmt.Errorf("%s is drained and holds no shard, but it is not safe to switch off, because of %s (%s: %s); `tenure node can-stop %s --keep %d` lists them",

@@ -266,17 +266,3 @@ func atRisk(l *pb.Lease) string {
 	}
 	return "\nAt risk: " + l.WhyAtRisk + "."
 }
-
-// warnOfBareNumbers names the prefixes whose shards may come to wait under the rule of version 10.
-func (p *program) warnOfBareNumbers(s *pb.StatusResponse) {
-	if s.Risks == nil && s.Leases > 0 {
-		p.say("warning: the leader has yet to count the shards whose nodes give bare numbers; see `tenure lease list --at-risk` in a minute")
-	}
-	if prefixes := s.Risks.GetBarePrefixes(); len(prefixes) > 0 {
-		p.say(`warning: nodes give bare numbers as their positions under %s
-A replica that was absent or ahead at a failover cannot win on such a number, so a later failover may wait. For each prefix, do one of these:
-  - Have its nodes give an epoch with each position. That is the safest.
-  - If its numbers never fork, run `+"`tenure lease policy PREFIX --ordered`"+`.
-  - Run `+"`tenure node rebuilt NAME`"+` whenever such a replica has been rebuilt, or follows the new holder.`, strings.Join(prefixes, " "))
-	}
-}

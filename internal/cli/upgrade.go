@@ -9,8 +9,6 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/operator"
-	"tenure/internal/core/former"
-	"tenure/internal/network/certs"
 )
 
 type clusterUpgrade struct {
@@ -26,15 +24,6 @@ func (c *clusterUpgrade) Run(ctx context.Context, p *program, o *operator.Operat
 	if c.Version == 0 {
 		c.Version, _ = before.NewestVersion()
 	}
-	var callers []string
-	if former.InForceAt(before.Version) && c.Version > before.Version {
-		callers = o.Unscoped(ctx, before, p.Timeout)
-	}
-	if len(callers) > 0 {
-		return fmt.Errorf("nothing was done: the upgrade would cut off %s, whose certificates do not say which shards or keys they are for.\n"+
-			"Issue each with the alternative name URI:tenure://prefix/PREFIX, or URI:%s. Then restart the servers in turn, so that all connect again",
-			strings.Join(callers, ", "), certs.AllShardsURI)
-	}
 	response, err := o.Cluster.Upgrade(ctx, &pb.UpgradeRequest{Version: c.Version, DryRun: c.DryRun})
 	if err != nil {
 		return err
@@ -43,9 +32,6 @@ func (c *clusterUpgrade) Run(ctx context.Context, p *program, o *operator.Operat
 		if spare.Build != nil && !spare.Build.Knows(c.Version) {
 			p.say("warning: the spare %s knows only %s, and is of no use at version %d", spare.Address, spare.Build.Versions(), c.Version)
 		}
-	}
-	if former.InForceAt(before.Version) && !former.InForceAt(c.Version) {
-		p.warnOfBareNumbers(before)
 	}
 	switch {
 	case response.Version < c.Version:

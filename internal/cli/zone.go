@@ -59,7 +59,7 @@ func (c *nodeDrain) drainZone(ctx context.Context, p *program, o *operator.Opera
 		case err != nil:
 			return err
 		case left.Leases == 0 && left.Vacant == 0:
-			if err := c.requireSafeStop(ctx, p, o, status.Version); err != nil {
+			if err := c.requireSafeStop(ctx, p, o); err != nil {
 				return err
 			}
 			return p.print(left, fmt.Sprintf("%s holds no shard, and is given one only if no other node takes it or the others are behind; `tenure node drain --zone %s --undo` lets it again", zone, c.Zone))

@@ -131,7 +131,6 @@ func TestWhatEachFormatStoredOpensWhole(t *testing.T) {
 			}
 			laggards := c.startLaggards(format)
 			neverLead(laggards...)
-			c.tenure("certs", "ban", "server", "s1", "--force").fails("cluster upgrade")
 			c.tenure("cluster", "upgrade").succeeds()
 			c.roll(thisBuild, c.servers...)
 			sameLines(t, "upgraded", backedUp, c.backedUp())

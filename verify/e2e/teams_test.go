@@ -244,7 +244,6 @@ func TestAnotherAuthoritysCertificateMustSayWhichShardsItIsFor(t *testing.T) {
 		must(describe(dir))
 		refusedWith(t, pb.Reason_UNAUTHENTICATED)(describe(unscope(dir)))
 	}
-	equal(t, c.operator().Unscoped(t.Context(), c.status(), patience), []string{"node x", "reader x"})
 	conn := must(tls.Dial("tcp", m.etcdAddress(), c.presenting(unscope(c.issueFor(certs.Etcd, "x")))))
 	defer conn.Close()
 	m.prints("a caller was refused.*role=etcd .*does not say which shards .*URI:urn:tenure:all-shards")

@@ -12,17 +12,13 @@ import (
 // These functions are the only ones of today's core that hand a command over to former rules.
 var seams = []string{
 	"candidacy.KeepAll",
-	"embargo.AcceptanceOfLoss", "embargo.Bar",
 	"keyspace.Write",
 	"lineage.after",
 	"orders.NoteDone",
 	"records.editRecord",
-	"registry.Apply", "registry.Attach", "registry.NewTable", "registry.Report", "registry.grant",
+	"registry.Apply", "registry.NewTable", "registry.grant",
 	"state.ban",
 }
-
-// Seams are found by name, and today's code calls another method of this name.
-var notSeams = []string{"Granted"}
 
 func isFormer(path string) bool {
 	return filepath.Base(path) == "former.go" || filepath.Base(filepath.Dir(path)) == "former"
@@ -87,7 +83,7 @@ func TestTodaysCoreReachesFormerRulesOnlyThroughTheListedSeams(t *testing.T) {
 	for _, pkg := range packagesUnder(t, core) {
 		positions := token.NewFileSet()
 		var today []ast.Decl
-		entrances := []string{"UnderFormerRules", "IsFormer", "InForceAt"}
+		entrances := []string{"UnderFormerRules", "IsFormer"}
 		for _, file := range parse(t, positions, pkg) {
 			if isFormer(positions.Position(file.Pos()).Filename) {
 				entrances = append(entrances, entrancesOf(file)...)
@@ -117,7 +113,7 @@ func entrancesOf(file *ast.File) (names []string) {
 				}
 			}
 		case *ast.FuncDecl:
-			if !slices.Contains(notSeams, d.Name.Name) && (d.Recv == nil || !slices.Contains(names, lastName(d.Recv.List[0].Type))) {
+			if d.Recv == nil || !slices.Contains(names, lastName(d.Recv.List[0].Type)) {
 				names = append(names, d.Name.Name)
 			}
 		}

@@ -8,7 +8,6 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/holder"
 	"tenure/internal/core/mono"
-	"tenure/internal/core/wire"
 	"tenure/verify/sim/world"
 )
 
@@ -262,7 +261,7 @@ func (r *run) requireHolders() {
 	}
 	for r.Err() == nil && !r.RunUntil(step, decided) {
 		for _, shard := range slices.Compact(slices.Sorted(slices.Values(unled))) {
-			r.askWhyUnled(shard, func() { excused[shard] += step }, func() { held[shard] = true })
+			r.askWhyUnled(shard, func() { excused[shard] += step })
 		}
 	}
 	if len(unled) > 0 {
@@ -272,19 +271,14 @@ func (r *run) requireHolders() {
 
 // askWhyUnled calls returning if the leader says that it keeps the shard vacant for a candidate that may be coming back. That is promised to
 // take up to returnWait more. The trials of choosing.go check that it is not done when nobody else has been away.
-// It calls hopeless if only an accepted loss can end the wait, and the cluster's version refuses that.
-func (r *run) askWhyUnled(shard string, returning, hopeless func()) {
+func (r *run) askWhyUnled(shard string, returning func()) {
 	if leader, asked := r.Leader(), r.Spec().Revision(); leader != nil {
 		leader.Call(pb.CallOf(&pb.GetLeaseRequest{Shard: shard}), func(a *pb.Answer) {
 			r.Logf("", "%s is unled: %s", shard, a.GetLease().GetWhyUnled())
 			if strings.Contains(a.GetLease().GetWhyUnled(), "coming back") {
 				returning()
 			}
-			switch {
-			case !strings.Contains(a.GetLease().GetWhyUnled(), "to catch up with position") || r.positioned(shard):
-			case wire.RulesAt(r.Config().Version) < wire.RulesOf10:
-				hopeless()
-			default:
+			if strings.Contains(a.GetLease().GetWhyUnled(), "to catch up with position") && !r.positioned(shard) {
 				leader.Call(pb.CallOf(&pb.AcceptShardLossRequest{Shards: []string{shard}, IfNoneSince: &asked}), func(*pb.Answer) {})
 			}
 		})

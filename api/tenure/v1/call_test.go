@@ -17,6 +17,7 @@ func TestNoCallWithAStringThatIsNotUTF8IsValid(t *testing.T) {
 				t.Error("a stand is valid with both names and a digest")
 			}
 			stand.AsBefore = nil
+			stand.Candidacies[0].Quorum.Members[0], stand.Candidacies[0].Quorum.Members[2], stand.Candidacies[0].Quorum.Copies = "y", "z", 1
 		}
 		if accept := call.GetAccept(); accept != nil {
 			if call.Validate() == nil {

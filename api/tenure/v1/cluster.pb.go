@@ -2722,10 +2722,8 @@ func (x *SeenRequest) GetName() string {
 }
 
 type SeenResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Seen  bool                   `protobuf:"varint,1,opt,name=seen,proto3" json:"seen,omitempty"`
-	// Whoever was asked about: some of the callers that are connected with a certificate which does not say which shards it is for.
-	Unscoped      []string `protobuf:"bytes,2,rep,name=unscoped,proto3" json:"unscoped,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seen          bool                   `protobuf:"varint,1,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2765,13 +2763,6 @@ func (x *SeenResponse) GetSeen() bool {
 		return x.Seen
 	}
 	return false
-}
-
-func (x *SeenResponse) GetUnscoped() []string {
-	if x != nil {
-		return x.Unscoped
-	}
-	return nil
 }
 
 type DescribeRequest struct {
@@ -3830,10 +3821,9 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\x04bans\x18\x01 \x03(\v2\x0e.tenure.v1.BanR\x04bans\"5\n" +
 	"\vSeenRequest\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\">\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"(\n" +
 	"\fSeenResponse\x12\x12\n" +
-	"\x04seen\x18\x01 \x01(\bR\x04seen\x12\x1a\n" +
-	"\bunscoped\x18\x02 \x03(\tR\bunscoped\"+\n" +
+	"\x04seen\x18\x01 \x01(\bR\x04seenJ\x04\b\x02\x10\x03\"+\n" +
 	"\x0fDescribeRequest\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\bR\ahistory\"\xda\x05\n" +
 	"\vDescription\x12)\n" +

@@ -2660,15 +2660,6 @@ func (m *SeenResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Unscoped) > 0 {
-		for iNdEx := len(m.Unscoped) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Unscoped[iNdEx])
-			copy(dAtA[i:], m.Unscoped[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Unscoped[iNdEx])))
-			i--
-			dAtA[i] = 0x12
-		}
-	}
 	if m.Seen {
 		i--
 		if m.Seen {
@@ -4220,12 +4211,6 @@ func (m *SeenResponse) SizeVT() (n int) {
 	_ = l
 	if m.Seen {
 		n += 2
-	}
-	if len(m.Unscoped) > 0 {
-		for _, s := range m.Unscoped {
-			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10660,38 +10645,6 @@ func (m *SeenResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Seen = bool(v != 0)
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Unscoped", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Unscoped = append(m.Unscoped, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -36,7 +36,10 @@ func (c *Candidacy) Hash() uint64 {
 	}
 	b := binary.LittleEndian.AppendUint32(make([]byte, 0, 64), uint32(c.Priority))
 	b = binary.LittleEndian.AppendUint64(append(b, traits), c.GetMaxLag())
-	return xxhash.Sum64(append(b, c.Shard...))
+	if b = append(b, c.Shard...); c.Quorum != nil {
+		b = c.Quorum.AppendCanonical(append(b, ' '))
+	}
+	return xxhash.Sum64(b)
 }
 
 func (r *StandRequest) validate() *Refusal {
@@ -47,6 +50,9 @@ func (r *StandRequest) validate() *Refusal {
 	for _, c := range r.GetCandidacies() {
 		if c.GetCondition() < 0 || c.GetCondition() > Replica_BEHIND {
 			return Refuse(Reason_INVALID, "the condition %d is unknown", c.Condition)
+		}
+		if refusal := c.GetQuorum().validate(c.GetShard()); refusal != nil {
+			return refusal
 		}
 	}
 	return cmp.Or(ValidName("node", r.GetNode()),

@@ -638,8 +638,12 @@ type Candidacy struct {
 	// database knows what a position measures. Turn it on if losing writes is worse than waiting. See journal/leases/choosing.md.
 	MaxLag *uint64 `protobuf:"varint,4,opt,name=max_lag,json=maxLag,proto3,oneof" json:"max_lag,omitempty"`
 	// Optional: what is wrong with the replica. It is for operators, and bears on no choice, so say unfit too if the replica must not lead.
-	// Stand again whenever it changes. It needs version 10.
-	Condition     Replica_Condition `protobuf:"varint,5,opt,name=condition,proto3,enum=tenure.v1.Replica_Condition" json:"condition,omitempty"`
+	// Stand again whenever it changes.
+	Condition Replica_Condition `protobuf:"varint,5,opt,name=condition,proto3,enum=tenure.v1.Replica_Condition" json:"condition,omitempty"`
+	// Optional: the quorum that the node's settings declare, which its replica keeps to from its first write as the holder. Its members
+	// need not stand yet. While the cluster has no quorum for the shard that it can trust, as at a first choice or after a restore, all of
+	// these members must answer. A grant then logs the winner's quorum. Change that with a QuorumRequest. It needs version 11.
+	Quorum        *Quorum `protobuf:"bytes,6,opt,name=quorum,proto3" json:"quorum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -707,6 +711,13 @@ func (x *Candidacy) GetCondition() Replica_Condition {
 		return x.Condition
 	}
 	return Replica_CONDITION_UNSPECIFIED
+}
+
+func (x *Candidacy) GetQuorum() *Quorum {
+	if x != nil {
+		return x.Quorum
+	}
+	return nil
 }
 
 type StandRequest struct {
@@ -828,6 +839,7 @@ type CandidacyDigest struct {
 	Count uint32 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
 	// The sum, modulo 2^64, of each candidacy's XXH64 with a seed of 0. That is taken of its priority in 4 bytes; a byte that has 1 for unfit,
 	// 2 for a max_lag, and 4 times the condition; the max_lag, or zero, in 8 bytes; and the shard's name. Numbers are little-endian.
+	// With a quorum there follow a space, its copies in one byte, and its members in the order of their bytes, each followed by a space.
 	Sum           uint64 `protobuf:"fixed64,2,opt,name=sum,proto3" json:"sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1913,13 +1925,14 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\x06notice\x18\x05 \x01(\v2\x11.tenure.v1.NoticeR\x06notice\x1a4\n" +
 	"\x06Orphan\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x04R\x05token\"\xb9\x01\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\"\xe4\x01\n" +
 	"\tCandidacy\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x05R\bpriority\x12\x14\n" +
 	"\x05unfit\x18\x03 \x01(\bR\x05unfit\x12\x1c\n" +
 	"\amax_lag\x18\x04 \x01(\x04H\x00R\x06maxLag\x88\x01\x01\x12:\n" +
-	"\tcondition\x18\x05 \x01(\x0e2\x1c.tenure.v1.Replica.ConditionR\tconditionB\n" +
+	"\tcondition\x18\x05 \x01(\x0e2\x1c.tenure.v1.Replica.ConditionR\tcondition\x12)\n" +
+	"\x06quorum\x18\x06 \x01(\v2\x11.tenure.v1.QuorumR\x06quorumB\n" +
 	"\n" +
 	"\b_max_lag\"\xb5\x02\n" +
 	"\fStandRequest\x12\x12\n" +
@@ -2061,19 +2074,20 @@ var file_tenure_v1_node_proto_goTypes = []any{
 	(*ListNodesResponse_Node)(nil),   // 23: tenure.v1.ListNodesResponse.Node
 	(*durationpb.Duration)(nil),      // 24: google.protobuf.Duration
 	(Replica_Condition)(0),           // 25: tenure.v1.Replica.Condition
-	(*Roster)(nil),                   // 26: tenure.v1.Roster
-	(*Outdated)(nil),                 // 27: tenure.v1.Outdated
-	(*Rounds)(nil),                   // 28: tenure.v1.Rounds
-	(*ForgetRequest)(nil),            // 29: tenure.v1.ForgetRequest
-	(*RebuiltRequest)(nil),           // 30: tenure.v1.RebuiltRequest
-	(*FollowsRequest)(nil),           // 31: tenure.v1.FollowsRequest
-	(*SponsorRequest)(nil),           // 32: tenure.v1.SponsorRequest
-	(*RetractRequest)(nil),           // 33: tenure.v1.RetractRequest
-	(*ForgetResponse)(nil),           // 34: tenure.v1.ForgetResponse
-	(*RebuiltResponse)(nil),          // 35: tenure.v1.RebuiltResponse
-	(*FollowsResponse)(nil),          // 36: tenure.v1.FollowsResponse
-	(*SponsorResponse)(nil),          // 37: tenure.v1.SponsorResponse
-	(*RetractResponse)(nil),          // 38: tenure.v1.RetractResponse
+	(*Quorum)(nil),                   // 26: tenure.v1.Quorum
+	(*Roster)(nil),                   // 27: tenure.v1.Roster
+	(*Outdated)(nil),                 // 28: tenure.v1.Outdated
+	(*Rounds)(nil),                   // 29: tenure.v1.Rounds
+	(*ForgetRequest)(nil),            // 30: tenure.v1.ForgetRequest
+	(*RebuiltRequest)(nil),           // 31: tenure.v1.RebuiltRequest
+	(*FollowsRequest)(nil),           // 32: tenure.v1.FollowsRequest
+	(*SponsorRequest)(nil),           // 33: tenure.v1.SponsorRequest
+	(*RetractRequest)(nil),           // 34: tenure.v1.RetractRequest
+	(*ForgetResponse)(nil),           // 35: tenure.v1.ForgetResponse
+	(*RebuiltResponse)(nil),          // 36: tenure.v1.RebuiltResponse
+	(*FollowsResponse)(nil),          // 37: tenure.v1.FollowsResponse
+	(*SponsorResponse)(nil),          // 38: tenure.v1.SponsorResponse
+	(*RetractResponse)(nil),          // 39: tenure.v1.RetractResponse
 }
 var file_tenure_v1_node_proto_depIdxs = []int32{
 	24, // 0: tenure.v1.RegisterRequest.heartbeat_interval:type_name -> google.protobuf.Duration
@@ -2081,45 +2095,46 @@ var file_tenure_v1_node_proto_depIdxs = []int32{
 	21, // 2: tenure.v1.HeartbeatResponse.orphans:type_name -> tenure.v1.HeartbeatResponse.Orphan
 	11, // 3: tenure.v1.HeartbeatResponse.notice:type_name -> tenure.v1.Notice
 	25, // 4: tenure.v1.Candidacy.condition:type_name -> tenure.v1.Replica.Condition
-	7,  // 5: tenure.v1.StandRequest.candidacies:type_name -> tenure.v1.Candidacy
-	9,  // 6: tenure.v1.StandRequest.as_before:type_name -> tenure.v1.CandidacyDigest
-	26, // 7: tenure.v1.Notice.roster:type_name -> tenure.v1.Roster
-	12, // 8: tenure.v1.Notice.goals:type_name -> tenure.v1.Goal
-	27, // 9: tenure.v1.Notice.outdated:type_name -> tenure.v1.Outdated
-	28, // 10: tenure.v1.Notice.retract:type_name -> tenure.v1.Rounds
-	22, // 11: tenure.v1.BidRequest.bids:type_name -> tenure.v1.BidRequest.Bid
-	23, // 12: tenure.v1.ListNodesResponse.nodes:type_name -> tenure.v1.ListNodesResponse.Node
-	0,  // 13: tenure.v1.NodeService.Register:input_type -> tenure.v1.RegisterRequest
-	2,  // 14: tenure.v1.NodeService.Deregister:input_type -> tenure.v1.DeregisterRequest
-	4,  // 15: tenure.v1.NodeService.Heartbeat:input_type -> tenure.v1.HeartbeatRequest
-	8,  // 16: tenure.v1.NodeService.Stand:input_type -> tenure.v1.StandRequest
-	29, // 17: tenure.v1.NodeService.Forget:input_type -> tenure.v1.ForgetRequest
-	13, // 18: tenure.v1.NodeService.Bid:input_type -> tenure.v1.BidRequest
-	30, // 19: tenure.v1.NodeService.Rebuilt:input_type -> tenure.v1.RebuiltRequest
-	31, // 20: tenure.v1.NodeService.Follows:input_type -> tenure.v1.FollowsRequest
-	32, // 21: tenure.v1.NodeService.Sponsor:input_type -> tenure.v1.SponsorRequest
-	33, // 22: tenure.v1.NodeService.Retract:input_type -> tenure.v1.RetractRequest
-	15, // 23: tenure.v1.NodeService.List:input_type -> tenure.v1.ListNodesRequest
-	17, // 24: tenure.v1.NodeService.Drain:input_type -> tenure.v1.DrainRequest
-	19, // 25: tenure.v1.NodeService.Leave:input_type -> tenure.v1.LeaveRequest
-	1,  // 26: tenure.v1.NodeService.Register:output_type -> tenure.v1.RegisterResponse
-	3,  // 27: tenure.v1.NodeService.Deregister:output_type -> tenure.v1.DeregisterResponse
-	6,  // 28: tenure.v1.NodeService.Heartbeat:output_type -> tenure.v1.HeartbeatResponse
-	10, // 29: tenure.v1.NodeService.Stand:output_type -> tenure.v1.StandResponse
-	34, // 30: tenure.v1.NodeService.Forget:output_type -> tenure.v1.ForgetResponse
-	14, // 31: tenure.v1.NodeService.Bid:output_type -> tenure.v1.BidResponse
-	35, // 32: tenure.v1.NodeService.Rebuilt:output_type -> tenure.v1.RebuiltResponse
-	36, // 33: tenure.v1.NodeService.Follows:output_type -> tenure.v1.FollowsResponse
-	37, // 34: tenure.v1.NodeService.Sponsor:output_type -> tenure.v1.SponsorResponse
-	38, // 35: tenure.v1.NodeService.Retract:output_type -> tenure.v1.RetractResponse
-	16, // 36: tenure.v1.NodeService.List:output_type -> tenure.v1.ListNodesResponse
-	18, // 37: tenure.v1.NodeService.Drain:output_type -> tenure.v1.DrainResponse
-	20, // 38: tenure.v1.NodeService.Leave:output_type -> tenure.v1.LeaveResponse
-	26, // [26:39] is the sub-list for method output_type
-	13, // [13:26] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	26, // 5: tenure.v1.Candidacy.quorum:type_name -> tenure.v1.Quorum
+	7,  // 6: tenure.v1.StandRequest.candidacies:type_name -> tenure.v1.Candidacy
+	9,  // 7: tenure.v1.StandRequest.as_before:type_name -> tenure.v1.CandidacyDigest
+	27, // 8: tenure.v1.Notice.roster:type_name -> tenure.v1.Roster
+	12, // 9: tenure.v1.Notice.goals:type_name -> tenure.v1.Goal
+	28, // 10: tenure.v1.Notice.outdated:type_name -> tenure.v1.Outdated
+	29, // 11: tenure.v1.Notice.retract:type_name -> tenure.v1.Rounds
+	22, // 12: tenure.v1.BidRequest.bids:type_name -> tenure.v1.BidRequest.Bid
+	23, // 13: tenure.v1.ListNodesResponse.nodes:type_name -> tenure.v1.ListNodesResponse.Node
+	0,  // 14: tenure.v1.NodeService.Register:input_type -> tenure.v1.RegisterRequest
+	2,  // 15: tenure.v1.NodeService.Deregister:input_type -> tenure.v1.DeregisterRequest
+	4,  // 16: tenure.v1.NodeService.Heartbeat:input_type -> tenure.v1.HeartbeatRequest
+	8,  // 17: tenure.v1.NodeService.Stand:input_type -> tenure.v1.StandRequest
+	30, // 18: tenure.v1.NodeService.Forget:input_type -> tenure.v1.ForgetRequest
+	13, // 19: tenure.v1.NodeService.Bid:input_type -> tenure.v1.BidRequest
+	31, // 20: tenure.v1.NodeService.Rebuilt:input_type -> tenure.v1.RebuiltRequest
+	32, // 21: tenure.v1.NodeService.Follows:input_type -> tenure.v1.FollowsRequest
+	33, // 22: tenure.v1.NodeService.Sponsor:input_type -> tenure.v1.SponsorRequest
+	34, // 23: tenure.v1.NodeService.Retract:input_type -> tenure.v1.RetractRequest
+	15, // 24: tenure.v1.NodeService.List:input_type -> tenure.v1.ListNodesRequest
+	17, // 25: tenure.v1.NodeService.Drain:input_type -> tenure.v1.DrainRequest
+	19, // 26: tenure.v1.NodeService.Leave:input_type -> tenure.v1.LeaveRequest
+	1,  // 27: tenure.v1.NodeService.Register:output_type -> tenure.v1.RegisterResponse
+	3,  // 28: tenure.v1.NodeService.Deregister:output_type -> tenure.v1.DeregisterResponse
+	6,  // 29: tenure.v1.NodeService.Heartbeat:output_type -> tenure.v1.HeartbeatResponse
+	10, // 30: tenure.v1.NodeService.Stand:output_type -> tenure.v1.StandResponse
+	35, // 31: tenure.v1.NodeService.Forget:output_type -> tenure.v1.ForgetResponse
+	14, // 32: tenure.v1.NodeService.Bid:output_type -> tenure.v1.BidResponse
+	36, // 33: tenure.v1.NodeService.Rebuilt:output_type -> tenure.v1.RebuiltResponse
+	37, // 34: tenure.v1.NodeService.Follows:output_type -> tenure.v1.FollowsResponse
+	38, // 35: tenure.v1.NodeService.Sponsor:output_type -> tenure.v1.SponsorResponse
+	39, // 36: tenure.v1.NodeService.Retract:output_type -> tenure.v1.RetractResponse
+	16, // 37: tenure.v1.NodeService.List:output_type -> tenure.v1.ListNodesResponse
+	18, // 38: tenure.v1.NodeService.Drain:output_type -> tenure.v1.DrainResponse
+	20, // 39: tenure.v1.NodeService.Leave:output_type -> tenure.v1.LeaveResponse
+	27, // [27:40] is the sub-list for method output_type
+	14, // [14:27] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_node_proto_init() }

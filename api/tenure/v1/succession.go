@@ -36,6 +36,19 @@ func (r *QuorumRequest) validate() *Refusal {
 	return ValidName("node", r.Node)
 }
 
+// AppendCanonical appends a form of the quorum that does not depend on the order of its members. See CandidacyDigest.
+func (q *Quorum) AppendCanonical(b []byte) []byte {
+	members := q.Members
+	if !slices.IsSorted(members) {
+		members = slices.Sorted(slices.Values(members))
+	}
+	b = append(b, byte(q.Copies))
+	for _, member := range members {
+		b = append(append(b, member...), ' ')
+	}
+	return b
+}
+
 func (q *Quorum) validate(shard string) *Refusal {
 	if q == nil {
 		return nil

@@ -838,9 +838,6 @@ type Risks struct {
 	Shards uint32 `protobuf:"varint,1,opt,name=shards,proto3" json:"shards,omitempty"`
 	// Up to five of them.
 	Some []*Risks_Shard `protobuf:"bytes,2,rep,name=some,proto3" json:"some,omitempty"`
-	// Up to 16 prefixes with shards whose nodes give bare numbers, as far as the leader knows, and that no policy calls ordered.
-	// Each is a name up to its first slash, or a whole name that has none.
-	BarePrefixes []string `protobuf:"bytes,3,rep,name=bare_prefixes,json=barePrefixes,proto3" json:"bare_prefixes,omitempty"`
 	// The shards that have a standby in a bad condition, and up to five of them.
 	Degraded     uint32         `protobuf:"varint,4,opt,name=degraded,proto3" json:"degraded,omitempty"`
 	SomeDegraded []*Risks_Shard `protobuf:"bytes,5,rep,name=some_degraded,json=someDegraded,proto3" json:"some_degraded,omitempty"`
@@ -892,13 +889,6 @@ func (x *Risks) GetShards() uint32 {
 func (x *Risks) GetSome() []*Risks_Shard {
 	if x != nil {
 		return x.Some
-	}
-	return nil
-}
-
-func (x *Risks) GetBarePrefixes() []string {
-	if x != nil {
-		return x.BarePrefixes
 	}
 	return nil
 }
@@ -1078,7 +1068,7 @@ func (x *Offer) GetFollowing() bool {
 type QuorumRequest_Shard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// Each member must stand for the shard. An absent quorum removes the one that the shard has.
+	// An operator may name only members that stand for the shard. An absent quorum removes the one that the shard has.
 	Quorum *Quorum `protobuf:"bytes,2,opt,name=quorum,proto3" json:"quorum,omitempty"`
 	// Required from a node: the token of its lease.
 	Token         uint64 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
@@ -1247,11 +1237,10 @@ const file_tenure_v1_succession_proto_rawDesc = "" +
 	"\x04DOWN\x10\x01\x12\x11\n" +
 	"\rNEEDS_REBUILD\x10\x02\x12\n" +
 	"\n" +
-	"\x06BEHIND\x10\x03\"\xcb\x02\n" +
+	"\x06BEHIND\x10\x03\"\xac\x02\n" +
 	"\x05Risks\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\rR\x06shards\x12*\n" +
-	"\x04some\x18\x02 \x03(\v2\x16.tenure.v1.Risks.ShardR\x04some\x12#\n" +
-	"\rbare_prefixes\x18\x03 \x03(\tR\fbarePrefixes\x12\x1a\n" +
+	"\x04some\x18\x02 \x03(\v2\x16.tenure.v1.Risks.ShardR\x04some\x12\x1a\n" +
 	"\bdegraded\x18\x04 \x01(\rR\bdegraded\x12;\n" +
 	"\rsome_degraded\x18\x05 \x03(\v2\x16.tenure.v1.Risks.ShardR\fsomeDegraded\x12\x12\n" +
 	"\x04down\x18\x06 \x01(\rR\x04down\x12#\n" +
@@ -1259,7 +1248,7 @@ const file_tenure_v1_succession_proto_rawDesc = "" +
 	"\x06behind\x18\b \x01(\rR\x06behind\x1a/\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x10\n" +
-	"\x03why\x18\x02 \x01(\tR\x03why\"N\n" +
+	"\x03why\x18\x02 \x01(\tR\x03whyJ\x04\b\x03\x10\x04\"N\n" +
 	"\x06Roster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\tR\x06shards\x12\x1c\n" +

@@ -810,15 +810,6 @@ func (m *Risks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if len(m.BarePrefixes) > 0 {
-		for iNdEx := len(m.BarePrefixes) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.BarePrefixes[iNdEx])
-			copy(dAtA[i:], m.BarePrefixes[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BarePrefixes[iNdEx])))
-			i--
-			dAtA[i] = 0x1a
-		}
-	}
 	if len(m.Some) > 0 {
 		for iNdEx := len(m.Some) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Some[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1254,12 +1245,6 @@ func (m *Risks) SizeVT() (n int) {
 	if len(m.Some) > 0 {
 		for _, e := range m.Some {
 			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.BarePrefixes) > 0 {
-		for _, s := range m.BarePrefixes {
-			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -3055,38 +3040,6 @@ func (m *Risks) UnmarshalVT(dAtA []byte) error {
 			if err := m.Some[len(m.Some)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
-			iNdEx = postIndex
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BarePrefixes", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.BarePrefixes = append(m.BarePrefixes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {

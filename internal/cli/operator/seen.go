@@ -3,7 +3,6 @@ package operator
 import (
 	"context"
 	"iter"
-	"slices"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -21,15 +20,6 @@ func (o *Operator) Seen(ctx context.Context, request *pb.SeenRequest, within tim
 		}
 	}
 	return false, nil
-}
-
-// Unscoped names some of the connected callers whose certificates do not say which shards they are for.
-func (o *Operator) Unscoped(ctx context.Context, status *pb.StatusResponse, within time.Duration) (callers []string) {
-	for answer := range o.askSeen(ctx, status, &pb.SeenRequest{}, within) {
-		callers = append(callers, answer.GetUnscoped()...)
-	}
-	slices.Sort(callers)
-	return slices.Compact(callers)
 }
 
 // askSeen yields nil for a server that does not answer in time.

@@ -19,6 +19,7 @@ import (
 type Table struct {
 	records.Table
 	maxLags     map[pair]uint64
+	quorums     map[pair]declared
 	candidacies int
 
 	noted
@@ -35,7 +36,7 @@ type noted struct {
 
 // New returns a Table with no candidacies. The Table calls enlist for each shard that comes into use.
 func New(below records.Table, enlist func(*lease.Shard)) Table {
-	return Table{Table: below, maxLags: map[pair]uint64{}, noted: noted{enlist: enlist, restarts: restarts{pending: map[lease.NodeID]bool{}}}}
+	return Table{Table: below, maxLags: map[pair]uint64{}, quorums: map[pair]declared{}, noted: noted{enlist: enlist, restarts: restarts{pending: map[lease.NodeID]bool{}}}}
 }
 
 // CandidacyCount returns how many candidacies the table has, including those that are only kept.
@@ -148,10 +149,13 @@ func (t *Table) enter(n *lease.Node, id lease.ShardID, c *pb.Candidacy) (slot in
 		t.candidacies++
 	}
 	candidate := &s.Entries()[place]
-	next := lease.Candidate{Node: n.ID, Priority: c.Priority, Unfit: c.Unfit, Condition: uint8(c.Condition), Bounded: c.MaxLag != nil, Slot: candidate.Slot}
+	next := lease.Candidate{Node: n.ID, Priority: c.Priority, Unfit: c.Unfit, Condition: uint8(c.Condition), Bounded: c.MaxLag != nil, Declares: c.Quorum != nil, Slot: candidate.Slot}
 	asKept = asKept && *candidate == next && (!next.Bounded || t.maxLags[pair{id, n.ID}] == *c.MaxLag)
 	if candidate.Bounded {
 		delete(t.maxLags, pair{id, n.ID})
+	}
+	if candidate.Declares || next.Declares {
+		asKept = !t.declare(id, n.ID, c.Quorum) && asKept
 	}
 	*candidate = next
 	if candidate.Bounded {
@@ -168,6 +172,11 @@ func (t *Table) describeCandidacy(n *lease.Node, id lease.ShardID, into *pb.Cand
 	into.Condition = pb.Replica_Condition(c.Condition)
 	if c.Bounded {
 		into.MaxLag = new(t.maxLags[pair{id, n.ID}])
+	}
+	if c.Declares {
+		into.Quorum = t.quorums[pair{id, n.ID}].describe(into.Quorum)
+	} else {
+		into.Quorum = nil
 	}
 }
 
@@ -253,6 +262,7 @@ func (t *Table) dropLast(n *lease.Node) {
 	n.KeptCount--
 	t.candidacies--
 	delete(t.maxLags, pair{id, n.ID})
+	delete(t.quorums, pair{id, n.ID})
 	t.editPage(n, int32(slot))
 	t.Remember(id, n)
 }

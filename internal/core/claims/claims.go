@@ -38,8 +38,9 @@ type Candidate struct {
 	Unfit     bool
 	Condition uint8 // A pb.Replica_Condition, by the node's word.
 
-	Bounded bool  // It asks for a max_lag.
-	Slot    int32 // The shard's place in the node's Stands.
+	Bounded  bool  // It asks for a max_lag.
+	Declares bool  // It declares a quorum.
+	Slot     int32 // The shard's place in the node's Stands.
 }
 
 // Candidate returns the node's candidacy for the shard, or nil.

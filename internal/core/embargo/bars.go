@@ -115,9 +115,6 @@ func (t *Table) LostHistory() *pb.LostHistory {
 // AcceptanceOfLoss returns the command for an operator's request. It goes by the wall clock, as a restore does, and not by what the
 // barred nodes tell of. They may lie, and the lost history may have had an acceptance of its own that none of them has seen.
 func (t *Table) AcceptanceOfLoss(r *pb.AcceptLossRequest, wall time.Time) (*wire.Command, *pb.Refusal) {
-	if t.UnderFormerRules() && !r.LeasesEnded {
-		return nil, refuseEmbargoBeforeUpgrade()
-	}
 	revision, err := RevisionAfter(t.Revision()+1, 0, wall)
 	if err != nil {
 		return nil, pb.Refuse(pb.Reason_RESERVED, "the leader's wall clock reads %v, which is too early for revision %d; set it right, and restart that server", wall.UTC().Truncate(time.Second), t.Revision())

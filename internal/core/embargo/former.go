@@ -37,8 +37,3 @@ func (t Former) AcceptLoss(now mono.Instant, m *wire.AcceptLoss) *pb.Answer {
 func (t *Table) FinishAcceptance() {
 	t.restored.beginAt(t.bars.acceptedAt)
 }
-
-func refuseEmbargoBeforeUpgrade() *pb.Refusal {
-	return pb.Refuse(pb.Reason_INVALID, "at its present version the cluster cannot wait out the leases of the lost history; run `tenure cluster upgrade` first, "+
-		"or wait until that history has been stopped for your longest ttl and --promote-time, and add --leases-ended")
-}

@@ -79,10 +79,7 @@ func (g *Guard) Bar(c *pb.Call, seen uint64) bool {
 		return false
 	}
 	node, _ := c.Actor()
-	record := &pb.BarredNode{Name: node, SeenRevision: seen, NoticedAt: g.table.Revision()}
-	if !g.table.UnderFormerRules() { // Under those the log has no room for prefixes, and a bar stops every shard.
-		record.Prefixes = c.Within()
-	}
+	record := &pb.BarredNode{Name: node, SeenRevision: seen, NoticedAt: g.table.Revision(), Prefixes: c.Within()}
 	g.propose(&wire.Command{Kind: &wire.Command_Bar{Bar: record}})
 	return true
 }

@@ -12,8 +12,8 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// This file applies the commands with which version 9 kept floors, bounds and doubts, just as that version did. Stored logs have them,
-// and so has the log of a cluster that has yet to be upgraded. Nothing is decided by these records until migrate.go has read them.
+// This file applies the commands with which version 9 kept floors, bounds and doubts, just as that version did. Only stored logs have them.
+// Nothing is decided by these records until migrate.go has read them.
 
 // A lastKnown is a wire.Known.
 type lastKnown struct {
@@ -47,9 +47,6 @@ func (t *Table) StoreFormat9(id lease.ShardID, record *wire.Shard) {
 		record.Late = false
 	}
 }
-
-// SuccessionOf returns that part of a shard's record, or nil. The caller must not change it.
-func (t *Table) SuccessionOf(id lease.ShardID) *wire.Succession { return t.successions[id] }
 
 // DropKnown drops a shard's known position.
 func (t *Table) DropKnown(id lease.ShardID) { t.setKnown(id, lastKnown{}) }

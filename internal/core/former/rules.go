@@ -48,7 +48,7 @@ const (
 	AnyBanTaken         Difference = wire.RulesOf9 // A ban was not compared with the bans before it. (state)
 	PlainKeyspace       Difference = wire.RulesOf9 // A full disk did not shorten the window, and imports were not noted. (keyspace)
 
-	// Formats 5 to 9, and so all former rules. A cluster goes by these until an operator upgrades it.
+	// Formats 5 to 9.
 	RecordsOfFormat9 Difference = wire.RulesOf10 // Positions were kept as in format9.go, and a vacant shard kept no token. (registry)
 	SimpleEmbargo    Difference = wire.RulesOf10 // A bar stopped every shard, a loss began no embargo, and etcd's locks stayed open. (embargo)
 )
@@ -56,8 +56,5 @@ const (
 // HeldUnder reports whether a set of rules had the difference.
 func (d Difference) HeldUnder(rules uint32) bool { return rules < uint32(d) }
 
-// IsFormer reports whether a set of rules is a former one.
+// IsFormer reports whether a set of rules is one by which no cluster serves, so that only stored logs have it.
 func IsFormer(rules uint32) bool { return rules < wire.RulesOf10 }
-
-// InForceAt reports whether a cluster at that version goes by former rules, and so lacks what version 10 brought.
-func InForceAt(version uint32) bool { return IsFormer(wire.RulesAt(version)) }

@@ -56,12 +56,9 @@ func (b *ballot) place(n lease.NodeID) int {
 	return slices.IndexFunc(b.offers, func(o offer) bool { return o.node == n })
 }
 
-// readingOf returns what a bid says of a replica. A cluster that cannot yet log epochs goes by the offsets.
+// readingOf returns what a bid says of a replica.
 func (c *Chooser) readingOf(id lease.ShardID, answer *pb.BidRequest_Bid) succession.Reading {
 	r := succession.Reading{Kind: kindOf(answer), Position: succession.Position{Epoch: answer.GetEpoch(), Offset: answer.Position}}
-	if r.Kind == succession.Paired && !c.leaderState.HasEpochs() {
-		r.Kind, r.Epoch = succession.Bare, 0
-	}
 	if r.Kind == succession.Bare && c.leaderState.PolicyOf(c.leaderState.Shard(id)).GetOrdered() {
 		r.Kind = succession.Ordered
 	}
@@ -190,7 +187,7 @@ func (c *Chooser) choiceFor(now mono.Instant, v *vacancy, s *lease.Shard, b *bid
 		return nil
 	}
 	all := c.ballotOf(now, v, v.bids, b)
-	first := all.Fresh && s.Ending == lease.Unknown && c.leaderState.FirstRevision() == 0 && record.Kind == succession.None && c.leaderState.HasEpochs()
+	first := all.Fresh && s.Ending == lease.Unknown && c.leaderState.FirstRevision() == 0 && record.Kind == succession.None
 	choice, needed := all.ChoiceOf(all.of(b.node), forcedSuccessor, first, c.allGiveEpochs(s))
 	if !needed {
 		return nil

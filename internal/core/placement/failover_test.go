@@ -175,7 +175,7 @@ func (f *failover) commit() {
 func (f *failover) propose(r *pb.AcceptRequest, choices []*wire.Choice) {
 	cmd := command(pb.CallOf(r))
 	if len(choices) > 0 {
-		f.leaderState.Attach(cmd, choices)
+		cmd.Choices = choices
 	}
 	f.leaderState.Propose(cmd)
 }

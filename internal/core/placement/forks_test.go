@@ -189,13 +189,13 @@ func TestNoForkWins(t *testing.T) {
 	}
 }
 
-// Version 9 has no epochs, and its log has floors and doubts. A leader of this build must choose as safely by those, before and after the upgrade.
+// A leader of this build must choose as safely at the version before, and by what that has logged.
 func TestNoForkWinsInAnUpgrade(t *testing.T) {
 	for name, story := range forks {
 		for _, upgrades := range []bool{false, true} {
 			t.Run(name, func(t *testing.T) {
 				f := newFleet(t)
-				f.leaderState.GoBy(wire.RulesOf9)
+				f.leaderState.GoBy(wire.RulesAt(wire.Oldest))
 				f.acquire("n1", "a")
 				f.stand(&pb.Candidacy{Shard: "a"}, "n1", "n2", "n3")
 				if story.play(f); upgrades {
@@ -229,7 +229,7 @@ func TestAWordEndsAMark(t *testing.T) {
 			f.told = nil
 			f.restart("n1")
 			f.run(2 * probeEvery)
-			if risks := f.chooser.Explainer().Risks(); risks.Shards != 1 || !strings.Contains(risks.Some[0].Why, "tenure node rebuilt n1") || !slices.Equal(risks.BarePrefixes, []string{"a"}) {
+			if risks := f.chooser.Explainer().Risks(); risks.Shards != 1 || !strings.Contains(risks.Some[0].Why, "tenure node rebuilt n1") {
 				t.Errorf("the operator is told of %v", risks)
 			}
 			word(f)

@@ -183,7 +183,6 @@ func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, ended
 			c.meter.filled++
 			c.noteFilled(now, v)
 			c.notePromotion(now, id, true)
-			c.leaderState.Granted(id)
 		}
 	}
 	if s.Token == 0 && len(s.Candidates) == 0 {

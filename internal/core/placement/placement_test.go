@@ -77,7 +77,7 @@ func (f *fleet) apply(c *pb.Call, choices ...*wire.Choice) {
 	f.t.Helper()
 	cmd := &wire.Command{Kind: &wire.Command_Call{Call: c}}
 	if len(choices) > 0 {
-		f.leaderState.Attach(cmd, choices)
+		cmd.Choices = choices
 	}
 	f.leaderState.Propose(cmd)
 	for _, cmd := range f.leaderState.TakeProposals() {

@@ -27,7 +27,7 @@ type plan struct {
 func (c *Chooser) plan(now mono.Instant, id lease.ShardID, ended lease.Token, p *plan) bool {
 	s := c.leaderState.Shard(id)
 	switch {
-	case !c.rosters.enabled, !c.leaderState.HasEpochs(), s.Retired, s.Successor != 0, s.LeftBy != 0, c.leaderState.Paused(s), c.leaderState.Halted(s.Name) != "":
+	case !c.rosters.enabled, s.Retired, s.Successor != 0, s.LeftBy != 0, c.leaderState.Paused(s), c.leaderState.Halted(s.Name) != "":
 		return false
 	case c.trouble(id) != nil, c.misfit(id) != nil, c.handovers.targets[id].target != 0, c.leaderState.Reporting(s.LastToken()):
 		return false

@@ -21,7 +21,7 @@ const (
 	risksPerTick = 128
 	risksRest    = 250 * time.Millisecond
 	// The status names so many shards of each kind.
-	few, barePrefixes = 5, 16
+	few = 5
 )
 
 // risks counts the shards that are at risk or degraded, a few at a time.
@@ -59,12 +59,8 @@ func (c *Chooser) countRisks(now mono.Instant) {
 	for end := min(r.counted+risksPerTick, c.leaderState.LastShard()); r.counted < end; {
 		r.counted++
 		c.countRisksOf(now, r.counted, r.next)
-		if prefix := c.barePrefix(r.counted); prefix != "" && len(r.next.BarePrefixes) < barePrefixes && !slices.Contains(r.next.BarePrefixes, prefix) {
-			r.next.BarePrefixes = append(r.next.BarePrefixes, prefix)
-		}
 	}
 	if r.counted == c.leaderState.LastShard() {
-		slices.Sort(r.next.BarePrefixes)
 		*r = risks{last: r.next, restUntil: now.Add(risksRest), current: r.current}
 	}
 }
@@ -92,22 +88,6 @@ func (c *Chooser) countRisksOf(now mono.Instant, id lease.ShardID, sum *pb.Risks
 			sum.SomeDegraded = append(sum.SomeDegraded, &pb.Risks_Shard{Shard: c.leaderState.Shard(id).Name, Why: c.WhyDegraded(now, id)})
 		}
 	}
-}
-
-// barePrefix returns the beginning of the shard's name if one of its nodes gives positions that may be bare numbers.
-func (c *Chooser) barePrefix(id lease.ShardID) string {
-	s := c.leaderState.Shard(id)
-	mayBeBare := func(each lease.Candidate) bool {
-		n := c.node(each.Node)
-		return n.positioned && n.gives <= succession.Bare
-	}
-	if c.leaderState.Gist(id).Kind > succession.Bare || !slices.ContainsFunc(s.Candidates, mayBeBare) || c.leaderState.PolicyOf(s).GetOrdered() {
-		return ""
-	}
-	if slash := strings.IndexByte(s.Name, '/'); slash >= 0 {
-		return s.Name[:slash+1]
-	}
-	return s.Name
 }
 
 var conditions = [...]string{pb.Replica_DOWN: "down", pb.Replica_NEEDS_REBUILD: "in need of a rebuild", pb.Replica_BEHIND: "behind"}

@@ -66,7 +66,7 @@ func (u *turmoil) newLeader() {
 func (u *turmoil) propose(call *pb.Call, choices ...*wire.Choice) {
 	cmd := &wire.Command{Kind: &wire.Command_Call{Call: call}}
 	if len(choices) > 0 {
-		u.leaderState.Attach(cmd, choices)
+		cmd.Choices = choices
 	}
 	u.leaderState.Propose(cmd)
 }

@@ -126,6 +126,9 @@ func TestABarHaltsOnlyTheShardsOfItsCertificate(t *testing.T) {
 		call.Certificate = &pb.Certificate{Prefixes: []string{"a/", "b/"}}
 		o.Bar(call, 500)
 		bar := o.TakeProposals()[0]
+		if haltsOthers { // Such a log has no prefixes.
+			bar.GetBar().Prefixes = nil
+		}
 		o.Apply(0, bar)
 		loaded := NewTable(o.Head(nil))
 		loaded.LoadBar(bar.GetBar())
@@ -152,16 +155,6 @@ func TestABarKeepsOnlyTheNodesOfItsShardsFromBeingForgotten(t *testing.T) {
 	for node, refused := range map[string]bool{"barred": true, "inside": true, "outside": false} {
 		if refusal := o.RefuseDeletion(pb.CallOf(&pb.ForgetRequest{Node: node, IfNoneSince: new(o.Revision())})); (refusal != nil) != refused {
 			t.Errorf("to forget %s, the refusal is {%v}", node, refusal)
-		}
-	}
-}
-
-func TestAnAcceptanceThatCannotWaitIsRefused(t *testing.T) {
-	o := barred(NewTable(&wire.Head{}), 500)
-	o.GoBy(wire.RulesOf9)
-	for _, ended := range []bool{false, true} {
-		if cmd, refusal := o.AcceptanceOfLoss(&pb.AcceptLossRequest{LeasesEnded: ended}, time.Unix(2e9, 0)); (refusal == nil) != ended || cmd.GetAcceptLoss().GetEmbargo() {
-			t.Errorf("if it is %v that the leases have ended, it proposes {%v}", ended, cmd)
 		}
 	}
 }

@@ -37,9 +37,14 @@ func checkKnownPositionOutlasts(t *testing.T, rules uint32) {
 	want("before any position", 0)
 
 	c.want(0, &pb.AcquireRequest{Shard: "s", Node: "a", Incarnation: a, Ttl: durationpb.New(pb.MaxTTL)})
-	c.Report(&wire.Reported{Node: "a", Shards: []*wire.Reported_Shard{{
-		Name: "s", Token: c.Lease("s").Token, Occasion: wire.Reported_Shard_MEASURED, Kind: wire.PositionKind_BARE, Offset: 100, MaxLag: new(uint64(7)),
-	}}})
+	if token := c.Lease("s").Token; rules == wire.RulesOf9 {
+		reached := &wire.Reached{Node: "a", Shards: []*wire.Reached_Shard{{Name: "s", Token: token, Position: 100, MaxLag: new(uint64(7))}}}
+		c.Propose(&wire.Command{Kind: &wire.Command_Reached{Reached: reached}})
+	} else {
+		c.Report(&wire.Reported{Node: "a", Shards: []*wire.Reported_Shard{{
+			Name: "s", Token: token, Occasion: wire.Reported_Shard_MEASURED, Kind: wire.PositionKind_BARE, Offset: 100, MaxLag: new(uint64(7)),
+		}}})
+	}
 	c.want(0, &pb.DeregisterRequest{Node: "a", Incarnation: a, Release: &pb.DeregisterRequest_ReleaseAll{ReleaseAll: true}})
 	want("with no candidate", 100)
 

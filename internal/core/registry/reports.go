@@ -16,31 +16,12 @@ const maxMeasuring = 4 * pb.MaxShards
 
 // Report proposes what a node has said.
 func (o *LeaderState) Report(m *wire.Reported) {
-	if o.UnderFormerRules() {
-		o.reportInFormat9(m)
-	} else {
-		o.Propose(&wire.Command{Kind: &wire.Command_Reported{Reported: m}})
-	}
+	o.Propose(&wire.Command{Kind: &wire.Command_Reported{Reported: m}})
 }
 
 // NotePositioned proposes to log that a node gives positions.
 func (o *LeaderState) NotePositioned(n *lease.Node) {
-	o.learn(&wire.Learned{Positioned: []string{n.Name}})
-}
-
-func (o *LeaderState) learn(m *wire.Learned) {
-	if len(m.Shards)+len(m.Positioned) > 0 {
-		o.Propose(&wire.Command{Kind: &wire.Command_Learned{Learned: m}})
-	}
-}
-
-// Attach gives a command that asks for shards its choices. It must be proposed next.
-func (o *LeaderState) Attach(cmd *wire.Command, choices []*wire.Choice) {
-	if o.UnderFormerRules() {
-		o.chooseInFormat9(cmd.GetCall(), choices)
-	} else {
-		cmd.Choices = choices
-	}
+	o.Propose(&wire.Command{Kind: &wire.Command_Learned{Learned: &wire.Learned{Positioned: []string{n.Name}}}})
 }
 
 // MayMeasure reports whether the log has room for more measurements. One that is dropped is asked for again.

@@ -53,7 +53,7 @@ func TestALossThatWasAcceptedAtVersion8RaisesEtcdsRevisionAtTheUpgrade(t *testin
 	accept := &wire.Command{Kind: &wire.Command_AcceptLoss{AcceptLoss: &wire.AcceptLoss{Revision: acceptedAt}}}
 	apply(raftpb.EntryNormal, wire.Encode(&wire.Batch{Rules: wire.RulesAt(8), Commands: []*wire.Command{accept}}))
 	upgrade := m.Members.Step(wire.Step_UPGRADE)
-	upgrade.Version = 9
+	upgrade.Version = wire.Oldest
 	apply(raftpb.EntryConfChangeV2, wire.Encode(ConfChange(upgrade)))
 	apply(raftpb.EntryConfChangeV2, wire.Encode(ConfChange(m.Members.NextEpoch(acceptedAt))))
 	u := m.TakeUpdate()

@@ -13,8 +13,8 @@ import (
 // configuration, and its servers write and send only what that version has. So a build that knows two can serve beside the
 // one before it, and give way to it again, until an operator raises the cluster's. CONTRIBUTING.md says how to add one.
 const (
-	Oldest  = 9  // The oldest that this build can serve in.
-	Version = 10 // The newest.
+	Oldest  = 10 // The oldest that this build can serve in.
+	Version = 11 // The newest.
 )
 
 // A leader puts in each Batch the rules of the cluster's version. A change to what a command does needs a new number,
@@ -22,51 +22,16 @@ const (
 const (
 	RulesOf9  = 7
 	RulesOf10 = 8
+	RulesOf11 = 9
 
-	Rules         = RulesOf10 // Of Version.
-	rulesOfOldest = RulesOf9
+	Rules         = RulesOf11 // Of Version.
+	rulesOfOldest = RulesOf10
 )
 
 // introduced has the version of each field and enum value that came after Oldest, by a name such as "tenure.wire.Command.warn".
 // That is enough to keep it out of the log until the cluster is at that version.
 var introduced = map[protoreflect.FullName]uint32{
-	"tenure.v1.BarredNode.prefixes":  10,
-	"tenure.wire.AcceptLoss.embargo": 10,
-
-	"tenure.v1.RetireRequest.before_deleting": 10,
-
-	"tenure.v1.AcceptRequest.offer":        10,
-	"tenure.v1.Call.accept_shard_loss":     10,
-	"tenure.v1.Call.follows":               10,
-	"tenure.v1.Call.policy":                10,
-	"tenure.v1.Call.quorum":                10,
-	"tenure.v1.Call.rebuilt":               10,
-	"tenure.v1.Candidacy.condition":        10,
-	"tenure.v1.RegisterRequest.generation": 10,
-	"tenure.v1.StandRequest.restarted":     10,
-	"tenure.wire.Command.choices":          10,
-	"tenure.wire.Command.reported":         10,
-	"tenure.wire.Node.generation":          10,
-	"tenure.wire.Node.generation_since":    10,
-	"tenure.wire.Shard.last_token":         10,
-	"tenure.wire.Shard.late":               10,
-
-	"tenure.v1.KeyspaceRequest.OPEN_PREFIX": 10,
-	"tenure.wire.Head.shut":                 10,
-
-	"tenure.v1.AcceptLossRequest.had_sponsors": 10,
-	"tenure.v1.Call.old_nodes_stopped":         10,
-	"tenure.v1.Call.retract":                   10,
-	"tenure.v1.Call.sponsor":                   10,
-	"tenure.v1.RegisterRequest.berth":          10,
-	"tenure.v1.RegisterRequest.peer_address":   10,
-	"tenure.v1.RevokeRequest.holder_stopped":   10,
-	"tenure.wire.AcceptLoss.had_sponsors":      10,
-	"tenure.wire.Head.awaits_old_nodes":        10,
-	"tenure.wire.Head.had_sponsors":            10,
-	"tenure.wire.Node.berth":                   10,
-	"tenure.wire.Node.peer_address":            10,
-	"tenure.wire.Revoke.holder_stopped":        10,
+	"tenure.v1.Candidacy.quorum": 11,
 }
 
 // Build returns the versions of this build.
@@ -79,8 +44,10 @@ func RulesAt(version uint32) uint32 {
 		return Rules
 	case version == Oldest:
 		return rulesOfOldest
+	case version == 9: // Nothing is logged by these or the next, but the entry that raises the version goes by them.
+		return RulesOf9
 	}
-	return RulesOf9 - 1 // Nothing is logged by these any longer.
+	return RulesOf9 - 1
 }
 
 // ServedAt returns the version at which a cluster serves. One that is older than Oldest is raised by its first leader.

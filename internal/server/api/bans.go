@@ -12,7 +12,6 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/bans"
-	"tenure/internal/core/former"
 	"tenure/internal/core/wire"
 	"tenure/internal/network/certs"
 )
@@ -34,9 +33,6 @@ func (s clusterService) vetServerBan(ctx context.Context, r *pb.BanRequest) erro
 		return err
 	}
 	view := s.host.Status.Load().View
-	if former.InForceAt(view.Configuration.VersionInForce()) { // A server of an older release would keep its links to the banned one.
-		return s.refusedAt(connOf(ctx), pb.Refuse(pb.Reason_INVALID, "a server can be banned only at version 10; run `tenure cluster upgrade` first"))
-	}
 	if s.Certs == nil {
 		return nil
 	}
@@ -86,7 +82,7 @@ func (s clusterService) Seen(ctx context.Context, r *pb.SeenRequest) (*pb.SeenRe
 	if _, err := s.require(ctx, certs.Caller.MayOperate); err != nil {
 		return nil, err
 	}
-	return &pb.SeenResponse{Seen: s.callers.Seen(certs.Role(r.Role), r.Name), Unscoped: s.callers.Unscoped()}, nil
+	return &pb.SeenResponse{Seen: s.callers.Seen(certs.Role(r.Role), r.Name)}, nil
 }
 
 // refuseCertificate is what every port asks of a certificate that the handshake has verified.
@@ -96,8 +92,7 @@ func (s *server) refuseCertificate(caller certs.Caller) *pb.Refusal {
 		return errExpired
 	case s.host.Banned(caller.Certificate):
 		return bans.Refusal(caller.Certificate)
-	// Such a certificate is accepted until the upgrade to version 10 is complete.
-	case caller.Unscoped && !former.InForceAt(s.host.Status.Load().View.Configuration.VersionInForce()):
+	case caller.Unscoped:
 		return pb.Refuse(pb.Reason_UNAUTHENTICATED, "the certificate of %v does not say which shards or keys it is for; "+
 			"issue it with the alternative name URI:tenure://prefix/PREFIX, or URI:%s", caller, certs.AllShardsURI)
 	}

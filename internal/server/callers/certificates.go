@@ -49,13 +49,3 @@ func (l *Ledger) Seen(role certs.Role, name string) bool {
 
 // Unscoped reports whether the connection's certificate fails to say which shards it is for.
 func (c *Conn) Unscoped() bool { return c.unscoped.Load() }
-
-// Unscoped names the owners of a few such connections.
-func (l *Ledger) Unscoped() (names []string) {
-	for _, c := range l.open() {
-		if c.Unscoped() && len(names) < refusalLineBurst {
-			names = append(names, c.Certificate().Role+" "+c.Certificate().Name)
-		}
-	}
-	return names
-}

@@ -240,7 +240,7 @@ func (d *dispatcher) commandFor(c *pb.Call) *wire.Command {
 	}
 	cmd := commandOf(logged)
 	if len(choices) > 0 {
-		d.leaderState.Attach(cmd, choices)
+		cmd.Choices = choices
 	}
 	return cmd
 }

@@ -16,9 +16,6 @@ func (d *dispatcher) refuseMove(req *pb.MoveRequest) *pb.Refusal {
 	if state := d.chooser.Explainer().WhyUnfit(req.Shard, req.Node); state != "" {
 		return pb.Refuse(pb.Reason_INVALID, "the replica of shard %s on node %s is %s, and so unfit to lead; mend that, or choose another", req.Shard, req.Node, state)
 	}
-	if req.GetAcceptLoss() && !d.leaderState.HasEpochs() && !d.leaderState.Record(d.leaderState.ShardNamed(req.Shard)).Known.IsZero() {
-		return pb.Refuse(pb.Reason_UNSUPPORTED, "at version 9 an accepted loss could lose more than the heir lacks; run `tenure cluster upgrade` first")
-	}
 	return nil
 }
 

@@ -18,7 +18,7 @@ type Candidacy struct {
 	Priority int32
 	// Unfit means that the node must not be chosen for now. It is still asked for its position if it is a member of a [Quorum].
 	Unfit bool
-	// Condition tells operators what is wrong with the replica. It bears on no choice. A cluster at version 9 is not told.
+	// Condition tells operators what is wrong with the replica. It bears on no choice.
 	Condition ReplicaCondition
 	// MaxLag, if set, keeps the shard from any replica whose [Config.Progress] is more than this behind the last that is known. The shard stays
 	// unled instead, until a replica is near enough or an operator moves it. If candidates differ, the least applies to all.
@@ -70,43 +70,12 @@ func (n *Node) Stand(ctx context.Context, candidacies ...Candidacy) error {
 		}
 		all[i].MaxLag = new(*c.MaxLag)
 	}
-	err := n.changeCandidacies(ctx, all, nil)
-	if pb.RefusalOf(err).GetReason() != pb.Reason_UNSUPPORTED || !slices.ContainsFunc(candidacies, func(c Candidacy) bool { return c.Condition != 0 }) {
-		return err
-	}
-	candidacies = slices.Clone(candidacies)
-	for i := range candidacies {
-		candidacies[i].Condition = 0
-	}
-	return n.Stand(ctx, candidacies...)
+	return n.changeCandidacies(ctx, all, nil)
 }
 
 // Withdraw ends candidacies. It does not release a lease that the node has. It goes on regardless, as Stand does.
 func (n *Node) Withdraw(ctx context.Context, shards ...string) error {
 	return n.changeCandidacies(ctx, nil, slices.Clone(shards))
-}
-
-// Restarted says that the replicas of some shards have restarted under this Node, and so may have lost data. Call it before they can be read
-// again. The node declines those shards until the cluster has heard, and nothing that was read before counts. A replica that has restarted
-// counts towards no [Quorum] until its holder has been read again. It goes on regardless, as Stand does, and it releases no lease.
-func (n *Node) Restarted(ctx context.Context, shards ...string) error {
-	restarted := make(map[string]bool, len(shards))
-	for _, shard := range shards {
-		if refusal := pb.ValidName("shard", shard); refusal != nil {
-			return refusal
-		}
-		restarted[shard] = true
-	}
-	var waiters []*waiter
-	n.step(func(now Instant) {
-		for some := range slices.Chunk(slices.Clone(shards), pb.MaxShards) {
-			waiters = append(waiters, n.waiterFor(n.core.Restarted(now, some)))
-		}
-		for _, g := range n.grants {
-			g.lastTold = g.lastTold || g.lastRead != nil && restarted[g.shard]
-		}
-	})
-	return n.finishAll(ctx, waiters)
 }
 
 // changeCandidacies makes a change in as many parts as it takes. They are checked together and started together, so that

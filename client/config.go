@@ -53,7 +53,7 @@ type Config struct {
 	// Progress reports how far the node's replica of a shard has got; the furthest candidate is chosen. It is called for many
 	// shards at once, each on its own goroutine: when a shard is vacant (see [ForVacancy]), before rebalancing moves it, and on its holder
 	// for a [Quorum] or about once a second for a [Candidacy.MaxLag]. It is called once more before [Node.Close] releases a shard, or the
-	// program does so as [Planned] or when asked to yield. The release waits for that call.
+	// program does so as [Planned] or when asked to yield (see [LastUnder]). The release waits for that call.
 	//
 	// If that last call fails, the shard waits until the replica gives a position, unless the error is [ErrReplicaDown]. Otherwise
 	// an error says that the replica is down: after 5 s of those, another is chosen though it may be behind. A call that is only slow is

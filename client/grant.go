@@ -26,8 +26,9 @@ type grant struct {
 	retired chan struct{}
 	// lastRead is closed when the last position has been read, or has hung. It is read once, however many are waiting to release the token.
 	lastRead chan struct{}
-	// lastTold means that the core has been told of that reading, or must not be.
-	lastTold bool
+	yielding bool // The cluster has asked for the token.
+	// restarts counts those of the replica under this token. The choice of this node rests on the run before them.
+	restarts int
 }
 
 // retire ends the grant's Lease, leaving its holder the margin, and returns the Leases that the
@@ -85,12 +86,16 @@ func (n *Node) changeLease(e LeaseEvent) {
 		n.grants[token] = &grant{shard: e.Shard, unclaimed: true}
 	}
 	g := n.grants[token]
+	if e.Change == Granted && n.closing {
+		n.core.TellLast(token, holder.Reading{None: true}) // Nobody is given it.
+	}
 	switch e.Change {
 	case Granted, Resumed:
 		n.beginLease(g, e)
 	case Renewed:
 		n.extendLease(g, e)
 	case Yield:
+		g.yielding = true
 		if g.current != nil {
 			g.current.askToYield()
 		}
@@ -110,6 +115,10 @@ func (n *Node) changeLease(e LeaseEvent) {
 
 func (n *Node) beginLease(g *grant, e LeaseEvent) {
 	if n.closing || g.retired != nil {
+		return
+	}
+	if g.restarts > 0 {
+		n.forfeit(holder.Token(e.Token), g)
 		return
 	}
 	g.shared = e.Shared
@@ -155,7 +164,7 @@ func (n *Node) extendLease(g *grant, e LeaseEvent) {
 	// Held has seen the old deadline pass since the core read the clock.
 	g.endCurrent(ErrLapsed)
 	n.beginLease(g, e)
-	if l.yielding {
+	if g.yielding && g.current != nil {
 		g.current.askToYield()
 	}
 }
@@ -224,6 +233,9 @@ func (n *Node) handle(g *grant) {
 func (n *Node) claim(g *grant, l *Lease) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if g.restarts > 0 {
+		n.forfeit(l.token, g)
+	}
 	if !l.Held() {
 		return false
 	}

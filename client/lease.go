@@ -21,6 +21,7 @@ import (
 // A lease that lapses goes on being renewed until it is released. If the cluster was merely out of
 // reach and nobody else got the shard, it resumes as a new Lease with the same token, which goes to
 // [Config.OnLease] and is returned by [Node.Acquire]. With no OnLease, it is released unless it is acquired within a ttl.
+// It does not resume if its replica has restarted under that token (see [Node.Restarted]).
 type Lease struct {
 	node  *Node
 	shard string
@@ -186,16 +187,16 @@ const (
 func (l *Lease) ReleaseAs(ctx context.Context, why ReleaseReason) error {
 	n := l.node
 	var stopping []*Lease
-	closed := errors.Is(l.Err(), ErrClosed)
-	if closed {
-		why = cmp.Or(why, Planned)
-	}
-	tellsLast := n.cfg.positions() && (why == Planned || why == pb.ReleaseRequest_WHY_UNSPECIFIED && l.askedToYield())
 	l.released.Store(true)
 	n.mu.Lock()
 	l.void(ErrReleased)
+	if n.closing || errors.Is(l.Err(), ErrClosed) {
+		why = cmp.Or(why, Planned)
+	}
+	tellsLast := false // The last word of any other release is that the replica is down.
 	if g := n.grants[l.token]; g != nil {
 		stopping = g.retire(ErrReleased)
+		tellsLast = n.cfg.positions() && (why == Planned || why == pb.ReleaseRequest_WHY_UNSPECIFIED && g.yielding)
 	}
 	n.mu.Unlock()
 	if len(stopping) == 0 && !tellsLast {
@@ -350,10 +351,4 @@ func (l *Lease) askToYield() {
 		close(l.yield)
 	}
 	l.yielding = true
-}
-
-func (l *Lease) askedToYield() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.yielding
 }

@@ -160,6 +160,7 @@ func (n *Node) Flush(now mono.Instant) *Effects {
 		if n.candidacy.HasInvitations() && !n.grants.Accepting() {
 			n.grants.Accept(now, n.candidacy.TakeInvitations)
 		}
+		n.candidacy.ReportAgain(now)
 		n.candidacy.ReadAgain(now)
 		n.candidacy.SendOffers(now)
 		n.grants.HoldBack(n.candidacy.Telling())
@@ -194,9 +195,14 @@ func (n *Node) Release(now mono.Instant, token Token) *Op {
 	return n.ReleaseAs(now, token, pb.ReleaseRequest_WHY_UNSPECIFIED)
 }
 
-// ReleaseAs is Release with a reason.
+// ReleaseAs is Release with a reason. If it is planned and TellLast has not been called, the cluster is told that the position is unread.
 func (n *Node) ReleaseAs(now mono.Instant, token Token, why pb.ReleaseRequest_Why) *Op {
 	if l, ok := n.leases.Find(token); ok {
+		if why == pb.ReleaseRequest_PLANNED {
+			n.candidacy.Parts(l.Shard, uint64(token))
+			n.grants.HoldBack(n.candidacy.Telling())
+		}
+		n.candidacy.Released(l.Shard)
 		return n.grants.ReleaseAs(now, l, why)
 	}
 	if n.state != ended {
@@ -211,24 +217,25 @@ func (n *Node) ReleaseAs(now mono.Instant, token Token, why pb.ReleaseRequest_Wh
 
 // Stand changes the node's candidacies, at most pb.MaxShards of each kind at a time.
 func (n *Node) Stand(now mono.Instant, candidacies []*pb.Candidacy, withdraw []string) *Op {
-	return n.stand(now, n.candidacy.Change(candidacies, withdraw))
-}
-
-// Restarted reports that the replicas of at most pb.MaxShards shards may have lost data. They are declined until the Op has finished.
-func (n *Node) Restarted(now mono.Instant, shards []string) *Op {
-	op := n.candidacy.Change(nil, nil)
-	op.Call.GetStand().Restarted = shards
-	n.grants.Uninvite(shards)
-	return n.stand(now, op)
-}
-
-func (n *Node) stand(now mono.Instant, op *Op) *Op {
+	op := n.candidacy.Change(candidacies, withdraw)
 	if err := n.refusal(now, op, withdrawn); err != nil {
 		n.calls.Reject(now, op, err)
 	} else {
 		n.candidacy.Stand(now, op)
 	}
 	return op
+}
+
+// Restarted reports that the replicas of at most pb.MaxShards shards may have lost data. They are declined until the cluster has heard.
+// Safety rests on the report, so only a Node that has ended refuses it.
+func (n *Node) Restarted(now mono.Instant, shards []string) *Op {
+	if n.state == ended {
+		op := &Op{Due: now}
+		n.calls.Report(now, op, n.err)
+		return op
+	}
+	n.grants.Uninvite(shards)
+	return n.candidacy.Restarted(now, shards)
 }
 
 // A Reading is what the application has found out about a replica.
@@ -243,13 +250,14 @@ func (n *Node) Answer(shard string, r Reading) { n.candidacy.Answer(shard, r) }
 // Hung takes the place of an Answer that has taken too long. The shard is read again, and its replica counts as down until that is answered.
 func (n *Node) Hung(shard string) { n.candidacy.Hung(shard) }
 
-// TellLast gives the position at which the application has stopped acting on a token that it is about to release.
-// Releases wait for the answer, or a laggard could be chosen first.
-func (n *Node) TellLast(token Token, r Reading) {
+// TellLast gives the position at which the application has stopped acting on a token that it is about to release, and reports whether
+// that counts. Releases wait for the answer, or a laggard could be chosen first. No call of Restarted may have come since the reading began.
+func (n *Node) TellLast(token Token, r Reading) (counts bool) {
 	if l, ok := n.leases.Find(token); ok {
-		n.candidacy.TellLast(l.Shard, uint64(token), r)
+		counts = n.candidacy.TellLast(l.Shard, uint64(token), r)
 		n.grants.HoldBack(n.candidacy.Telling())
 	}
+	return counts
 }
 
 // Submit starts a call whose answer means nothing to the Node: a read, a write, or anything else
@@ -456,7 +464,8 @@ func (n *Node) WithdrawAll(now mono.Instant) {
 }
 
 // Close ends the Node in good order: it withdraws, lets its open calls finish, releases its leases,
-// and ends with ErrClosed. The application must have stopped acting on them, and on those that it has lost.
+// and ends with ErrClosed. The application must have stopped acting on them, and on those that it has lost. It gives
+// their last words first, since a lease that was granted meanwhile is released with none.
 func (n *Node) Close(now mono.Instant) {
 	n.WithdrawAll(now)
 	n.state = max(n.state, finishing)

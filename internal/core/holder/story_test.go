@@ -114,6 +114,10 @@ func (s *story) callNode() {
 		s.node.Hung(s.word(0))
 	case "restarted":
 		s.node.Restarted(s.now, s.list("shards"))
+	case "last":
+		s.node.TellLast(Token(s.number("token")), Reading{Position: s.number("position"), Failed: !s.d.HasArg("position"), Down: s.d.HasArg("down")})
+	case "hand-over":
+		s.node.ReleaseAs(s.now, Token(s.number("token")), pb.ReleaseRequest_PLANNED)
 	case "close":
 		s.node.Close(s.now)
 	case "drop":

@@ -286,7 +286,9 @@ func describe(call *pb.Call) string {
 	text := "bid"
 	for _, bid := range call.GetBid().GetBids() {
 		text += " " + bid.Shard
-		if bid.Decline {
+		if bid.Unread {
+			text += "=unread"
+		} else if bid.Decline {
 			text += "=declined"
 		} else if bid.Epoch != nil {
 			text += fmt.Sprintf("=%d/%d", *bid.Epoch, bid.Position)

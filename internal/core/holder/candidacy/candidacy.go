@@ -36,6 +36,7 @@ type Candidate struct {
 
 	// restarts has the shards whose replicas have restarted under this incarnation.
 	restarts map[string]restart
+	unheard  map[string]bool // Those whose reports were refused, and that the cluster has asked about since.
 
 	canvassed map[string]canvass // The application is finding its position.
 	wanted    *[]string          // The shards whose positions it has yet to be asked for.
@@ -45,9 +46,10 @@ type Candidate struct {
 	// A shard's latest bid counts, unless it has a last position here. Answers about shards that are led have a lane of
 	// their own, since they may come by the thousand and no vacancy waits for them.
 	bids, probed lane
-	// The shards whose last positions are among the bids that have gathered, and whether the call that is under way may have one.
-	toTell  map[string]bool
-	telling bool
+	// Each shard's latest last word, the tokens of those that have yet to be sent, and whether the call that is under way may have one.
+	lastWords map[string]lastWord
+	toTell    map[string]uint64
+	telling   bool
 	// Invitations gather in the same way.
 	invitations gathering[struct{}]
 
@@ -67,11 +69,6 @@ type bid struct {
 	reading                   Reading
 	canvassedAt               uint64
 	decline, last, catchingUp bool
-}
-
-type restart struct {
-	untold int    // How many of the calls that report one have yet to be answered.
-	toldBy uint64 // The revision of the last answer. An earlier invitation may rest on data that is gone.
 }
 
 type canvass struct {
@@ -118,8 +115,8 @@ type change struct {
 func New(positions bool, alarm *mono.Alarm, table *calls.Table, wanted *[]string) *Candidate {
 	return &Candidate{
 		positions: positions, alarm: alarm, calls: table, wanted: wanted,
-		fit: map[string]bool{}, restarts: map[string]restart{}, canvassed: map[string]canvass{}, toTell: map[string]bool{},
-		chases: map[string]canvass{},
+		fit: map[string]bool{}, restarts: map[string]restart{}, canvassed: map[string]canvass{}, toTell: map[string]uint64{},
+		chases: map[string]canvass{}, unheard: map[string]bool{}, lastWords: map[string]lastWord{},
 	}
 }
 
@@ -135,29 +132,8 @@ func (c *Candidate) Change(candidacies []*pb.Candidacy, withdraw []string) *call
 // Stand makes a Change here at once, and starts telling the cluster.
 func (c *Candidate) Stand(now mono.Instant, op *calls.Op) {
 	c.changes = append(c.changes, c.apply(op.Call.GetStand()))
-	c.restarted(op.Call.GetStand().Restarted)
 	c.calls.Start(now, op)
 }
-
-// restarted lets nothing that was read of the shards so far win or vote.
-func (c *Candidate) restarted(shards []string) {
-	if len(shards) == 0 {
-		return
-	}
-	for _, shard := range shards {
-		r := c.restarts[shard]
-		r.untold++
-		c.restarts[shard] = r
-		c.spoil(shard)
-		delete(c.toTell, shard)
-	}
-	c.bids.drop(c.restarting)
-	c.probed.drop(c.restarting)
-	c.invitations.drop(c.restarting)
-	c.dropOffers(c.restarting)
-}
-
-func (c *Candidate) restarting(shard string) bool { return c.restarts[shard].untold > 0 }
 
 // spoil discards the reading of a shard that is under way, if there is one.
 func (c *Candidate) spoil(shard string) {
@@ -208,14 +184,7 @@ func (c *Candidate) Stood(op *calls.Op) {
 			c.changes[i] = c.apply(c.changes[i].request)
 		}
 	}
-	for _, shard := range op.Call.GetStand().Restarted {
-		c.restarts[shard] = restart{c.restarts[shard].untold - 1, op.Answer.GetRevision()}
-	}
-	for _, shard := range op.Call.GetStand().Withdrawn {
-		if op.Err == nil && !c.restarting(shard) {
-			delete(c.restarts, shard)
-		}
-	}
+	c.reported(op)
 	queue.Shift(&c.changes)
 }
 
@@ -374,28 +343,16 @@ func (c *Candidate) readAgain(shard string, asked canvass) {
 	*c.wanted = append(*c.wanted, shard)
 }
 
-// TellLast gives the position at which the holder of a token has stopped, or says that it could not be read.
-func (c *Candidate) TellLast(shard string, token uint64, r Reading) {
-	if r.None || r.Down {
-		return
-	}
-	last := bid{canvassedAt: token, last: true, decline: r.Unread() || c.restarting(shard)}
-	if !last.decline {
-		last.reading = r
-		last.reading.Following = false
-	}
-	c.bids.add(shard, last)
-	c.toTell[shard] = true
-	c.spoil(shard) // Its answer must not take the place of this one.
-}
-
 func (c *Candidate) decline(into *lane, shard string, revision uint64) {
+	if c.restarts[shard].refused {
+		c.unheard[shard] = true
+	}
 	c.gather(into, shard, bid{canvassedAt: revision, decline: true})
 }
 
 // gather lets no bid take the place of a last position, or the release would go without it. A notice that is left unanswered is repeated.
 func (c *Candidate) gather(into *lane, shard string, b bid) {
-	if !c.toTell[shard] {
+	if _, unsent := c.toTell[shard]; !unsent {
 		into.add(shard, b)
 	}
 }
@@ -422,7 +379,7 @@ func (c *Candidate) send(now mono.Instant, l *lane) {
 		purpose, c.telling = calls.ToTellLast, true
 	}
 	for shard, b := range l.take {
-		if b.last {
+		if b.last && c.lastWords[shard].waiting == nil {
 			delete(c.toTell, shard)
 		}
 		next := &all[len(request.Bids)]
@@ -449,6 +406,3 @@ func (c *Candidate) BidsFinished(op *calls.Op) {
 		c.bids.call, c.telling = nil, false
 	}
 }
-
-// Telling reports whether the cluster has yet to hear of a last position.
-func (c *Candidate) Telling() bool { return len(c.toTell) > 0 || c.telling }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/holder/calls"
 	"tenure/internal/core/mono"
 )
 
@@ -17,7 +18,7 @@ type standby struct {
 
 func newStandby() *standby {
 	s := &standby{now: 1}
-	s.Candidate = New(true, &mono.Alarm{}, nil, &s.wanted)
+	s.Candidate = New(true, &mono.Alarm{}, calls.New(calls.Config{}, &mono.Alarm{}, &calls.Traffic{}), &s.wanted)
 	s.fit["a"] = true
 	return s
 }
@@ -67,7 +68,7 @@ func TestAReplicaIsNotReadForEverNorAfterARestart(t *testing.T) {
 	}
 	s.ask()
 	s.read(3, 8)
-	s.restarted([]string{"a"})
+	s.Restarted(s.now, []string{"a"})
 	if b, asked := s.read(3, 9); asked {
 		t.Errorf("after a restart it bid %+v", b)
 	}

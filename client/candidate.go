@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/holder/candidacy"
 )
 
 // A Candidacy offers the node as the holder of a shard that it has a replica of.
@@ -26,6 +27,10 @@ type Candidacy struct {
 	// It gains a bound on the writes that a failover loses. It is off because the shard may then stay unled. Turn it on if losing writes is
 	// worse than waiting. See journal/leases/choosing.md.
 	MaxLag *uint64
+	// Quorum, if set, is the one that the replica keeps to from its first write as the holder. Its members need not stand yet. While the cluster has
+	// no quorum for the shard that it can trust, as at a first choice or after a restore, it waits for these members, and the grant logs the winner's.
+	// A holder changes that with [Lease.SetQuorum]. A cluster at version 10 is told once it has been upgraded.
+	Quorum Quorum
 }
 
 // A ReplicaCondition is what keeps a standby from being a full copy of its shard. The zero one says that nothing does.
@@ -60,15 +65,14 @@ func (n *Node) Stand(ctx context.Context, candidacies ...Candidacy) error {
 	}
 	all, room := make([]*pb.Candidacy, len(candidacies)), make([]pb.Candidacy, len(candidacies))
 	for i, c := range candidacies {
-		room[i] = pb.Candidacy{Shard: c.Shard, Priority: c.Priority, Unfit: c.Unfit, Condition: c.Condition}
+		room[i] = pb.Candidacy{Shard: c.Shard, Priority: c.Priority, Unfit: c.Unfit, Condition: c.Condition, Quorum: c.Quorum.message()}
 		all[i] = &room[i]
-		if c.MaxLag == nil {
-			continue
+		if (c.MaxLag != nil || all[i].Quorum != nil) && !n.cfg.positions() {
+			return errors.New("a Candidacy with a MaxLag or a Quorum needs Config.Position or Config.Progress, by which replicas are compared")
 		}
-		if !n.cfg.positions() {
-			return errors.New("a Candidacy with a MaxLag needs Config.Position or Config.Progress, by which the lag is measured")
+		if c.MaxLag != nil {
+			all[i].MaxLag = new(*c.MaxLag)
 		}
-		all[i].MaxLag = new(*c.MaxLag)
 	}
 	return n.changeCandidacies(ctx, all, nil)
 }
@@ -82,7 +86,7 @@ func (n *Node) Withdraw(ctx context.Context, shards ...string) error {
 // neither a bad name nor the end of ctx leaves it half done.
 func (n *Node) changeCandidacies(ctx context.Context, candidacies []*pb.Candidacy, withdrawn []string) error {
 	var parts []*pb.StandRequest
-	for some := range slices.Chunk(candidacies, pb.MaxShards) {
+	for _, some := range candidacy.Parts(candidacies) {
 		parts = append(parts, &pb.StandRequest{Node: n.Name(), Candidacies: some})
 	}
 	for some := range slices.Chunk(withdrawn, pb.MaxShards) {

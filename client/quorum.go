@@ -17,6 +17,14 @@ type Quorum struct {
 	Copies  int
 }
 
+// message returns nil for the zero Quorum.
+func (q Quorum) message() *pb.Quorum {
+	if q.Copies == 0 && len(q.Members) == 0 {
+		return nil
+	}
+	return &pb.Quorum{Members: slices.Clone(q.Members), Copies: uint32(min(max(q.Copies, 0), math.MaxInt32))}
+}
+
 var errTooOld = pb.Refuse(pb.Reason_TOO_OLD, "")
 
 // SetQuorum tells the cluster the shard's Quorum, which outlasts this lease. The zero Quorum removes it. The cluster calls
@@ -35,11 +43,7 @@ func (n *Node) SetQuorums(ctx context.Context, quorums map[*Lease]Quorum) error 
 		if l == nil || l.node != n {
 			return pb.Refuse(pb.Reason_INVALID, "SetQuorums takes only leases of node %s", n.Name())
 		}
-		shard := &pb.QuorumRequest_Shard{Shard: l.shard, Token: l.Token()}
-		if q.Copies != 0 || len(q.Members) > 0 {
-			shard.Quorum = &pb.Quorum{Members: slices.Clone(q.Members), Copies: uint32(min(max(q.Copies, 0), math.MaxInt32))}
-		}
-		shards = append(shards, shard)
+		shards = append(shards, &pb.QuorumRequest_Shard{Shard: l.shard, Token: l.Token(), Quorum: q.message()})
 	}
 	slices.SortFunc(shards, func(a, b *pb.QuorumRequest_Shard) int { return strings.Compare(a.Shard, b.Shard) })
 	parts := pb.QuorumParts(shards)

@@ -160,6 +160,7 @@ func (n *Node) Flush(now mono.Instant) *Effects {
 		if n.candidacy.HasInvitations() && !n.grants.Accepting() {
 			n.grants.Accept(now, n.candidacy.TakeInvitations)
 		}
+		n.candidacy.AtVersion(now, n.routing.Version())
 		n.candidacy.ReportAgain(now)
 		n.candidacy.ReadAgain(now)
 		n.candidacy.SendOffers(now)
@@ -199,7 +200,7 @@ func (n *Node) Release(now mono.Instant, token Token) *Op {
 func (n *Node) ReleaseAs(now mono.Instant, token Token, why pb.ReleaseRequest_Why) *Op {
 	if l, ok := n.leases.Find(token); ok {
 		if why == pb.ReleaseRequest_PLANNED {
-			n.candidacy.Parts(l.Shard, uint64(token))
+			n.candidacy.HandsOver(l.Shard, uint64(token))
 			n.grants.HoldBack(n.candidacy.Telling())
 		}
 		n.candidacy.Released(l.Shard)

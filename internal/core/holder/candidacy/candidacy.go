@@ -34,6 +34,9 @@ type Candidate struct {
 	lastStand uint64
 	retired   bool // It has withdrawn for good.
 
+	declares   bool                     // The cluster takes the quorums that candidacies declare.
+	undeclared map[string]*pb.Candidacy // Those that it has without their quorums.
+
 	// restarts has the shards whose replicas have restarted under this incarnation.
 	restarts map[string]restart
 	unheard  map[string]bool // Those whose reports were refused, and that the cluster has asked about since.
@@ -109,6 +112,7 @@ func (r Reading) Unread() bool { return r.Failed && !r.Down }
 type change struct {
 	request  *pb.StandRequest
 	replaced map[string]bool
+	whole    []*pb.Candidacy // See withholdQuorums.
 }
 
 // New returns a Candidate for no shard. It adds to wanted each shard whose position the application must find, and give to Answer.
@@ -116,7 +120,7 @@ func New(positions bool, alarm *mono.Alarm, table *calls.Table, wanted *[]string
 	return &Candidate{
 		positions: positions, alarm: alarm, calls: table, wanted: wanted,
 		fit: map[string]bool{}, restarts: map[string]restart{}, canvassed: map[string]canvass{}, toTell: map[string]uint64{},
-		chases: map[string]canvass{}, unheard: map[string]bool{}, lastWords: map[string]lastWord{},
+		chases: map[string]canvass{}, unheard: map[string]bool{}, lastWords: map[string]lastWord{}, undeclared: map[string]*pb.Candidacy{},
 	}
 }
 
@@ -131,7 +135,9 @@ func (c *Candidate) Change(candidacies []*pb.Candidacy, withdraw []string) *call
 
 // Stand makes a Change here at once, and starts telling the cluster.
 func (c *Candidate) Stand(now mono.Instant, op *calls.Op) {
-	c.changes = append(c.changes, c.apply(op.Call.GetStand()))
+	request := op.Call.GetStand()
+	whole := c.withholdQuorums(request)
+	c.changes = append(c.changes, change{request, c.apply(request), whole})
 	c.calls.Start(now, op)
 }
 
@@ -145,7 +151,8 @@ func (c *Candidate) spoil(shard string) {
 	}
 }
 
-func (c *Candidate) apply(r *pb.StandRequest) change {
+// apply returns the entries of fit that it has replaced or removed.
+func (c *Candidate) apply(r *pb.StandRequest) map[string]bool {
 	if len(c.fit) == 0 {
 		c.fit = make(map[string]bool, len(r.Candidacies))
 	}
@@ -167,7 +174,7 @@ func (c *Candidate) apply(r *pb.StandRequest) change {
 	for _, shard := range r.Withdrawn {
 		delete(c.fit, shard)
 	}
-	return change{r, replaced}
+	return replaced
 }
 
 // Stood takes the oldest Stand, which has finished. One that the cluster has refused is undone here too, or the node
@@ -181,10 +188,11 @@ func (c *Candidate) Stood(op *calls.Op) {
 			maps.Copy(c.fit, made.replaced)
 		}
 		for i := 1; i < len(c.changes); i++ {
-			c.changes[i] = c.apply(c.changes[i].request)
+			c.changes[i].replaced = c.apply(c.changes[i].request)
 		}
 	}
 	c.reported(op)
+	c.noteUndeclared(op, c.changes[0].whole)
 	queue.Shift(&c.changes)
 }
 

@@ -33,8 +33,8 @@ func (c *Candidate) TellLast(shard string, token uint64, r Reading) (counts bool
 	return true
 }
 
-// Parts is called as a token is released by plan.
-func (c *Candidate) Parts(shard string, token uint64) {
+// HandsOver is called as a token is released by plan.
+func (c *Candidate) HandsOver(shard string, token uint64) {
 	if c.positions && c.lastWords[shard].token != token {
 		c.TellLast(shard, token, Reading{Failed: true})
 	}

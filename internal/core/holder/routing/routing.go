@@ -307,3 +307,6 @@ func (r *Router) between(least, most time.Duration) time.Duration {
 
 // ClusterID is empty until the node has found its cluster.
 func (r *Router) ClusterID() string { return r.clusterID }
+
+// Version is that of the newest configuration that the node has heard of.
+func (r *Router) Version() uint32 { return r.config.VersionInForce() }

@@ -1,204 +1,299 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
-	"syscall"
+	"time"
 
-	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgproto3"
-
+	"tenure/client"
+	"tenure/internal/core/timing"
 	"tenure/internal/database"
 	"tenure/internal/network/lookup"
 	"tenure/internal/process/plainfile"
 )
 
-// A primary is the holder's server, once it has stored its token.
-type primary struct {
-	login    login
-	conn     *pgx.Conn
-	system   string
-	timeline uint32
-	history  history
+// A link is what a run of the server has been told, once its data was shown to fit that holder's.
+type link struct {
+	holder     client.Route
+	postmaster int
+	settings   settings
 }
 
 // Follow returns once the holder says that this standby has caught up.
 func (d *driver) Follow(ctx context.Context, holder database.Holder) error {
-	starting := d.server.start()
-	if starting != nil && !errors.Is(starting, errNoData) {
+	if d.isLinked(holder.Route) && d.hearsFrom(ctx, holder) {
+		return nil
+	}
+	starting := d.start(ctx)
+	if errors.Is(starting, database.ErrUnsuitable) {
 		return starting
 	}
-	host, port := holder.HostPort(d.login.keywords["port"])
-	p := &primary{login: d.login.with(settings{"host": host, "port": port})}
-	var err error
-	if p.conn, err = p.login.replicate(ctx); err != nil {
+	p, err := d.meet(ctx, holder)
+	if err != nil {
 		return err
 	}
 	defer p.conn.Close(ctx)
-	if err := p.awaitPromotion(ctx, holder.Token); err != nil {
-		return fmt.Errorf("wait for the promotion of %s: %w", holder.Node, err)
+	if d.isLinked(holder.Route) {
+		err = d.writePassword(p)
+	} else {
+		err = d.connect(ctx, p, holder)
 	}
-	if err := d.checkDescent(p); err != nil {
-		return err
-	}
-	if err := d.connectTo(ctx, p); err != nil {
-		return err
-	}
-	told := 0
-	return until(ctx, func() (streams bool, err error) {
-		// A server that was starting may have read its settings before they changed, and had no id yet by which to be told.
-		if pid := d.server.postmaster(); pid != 0 && pid != told {
-			told, _ = pid, syscall.Kill(pid, syscall.SIGHUP) // It may have ended.
-		}
-		err = p.conn.QueryRow(ctx, "select exists (select from pg_stat_replication where application_name = $1 and state = 'streaming' and sent_lsn - '0/0' > $2)",
-			d.node, p.began()).Scan(&streams)
-		if err == nil {
-			err = d.server.start()
-		}
-		if err == nil && !streams {
-			err = d.diagnose(ctx, p)
-		}
-		return streams && d.server.postmaster() != 0, err
-	})
-}
-
-// awaitPromotion waits for the token, so that no replica is rebuilt to match a server which is not the holder's.
-func (p *primary) awaitPromotion(ctx context.Context, token uint64) (err error) {
-	if err := await(ctx, p.conn, "select not pg_is_in_recovery()"); err != nil {
-		return err
-	}
-	err = until(ctx, func() (bool, error) {
-		stored, err := epoch(ctx, p.conn)
-		return stored == token, err
-	})
 	if err != nil {
 		return err
 	}
-	if p.system, p.timeline, err = identify(ctx, p.conn); err != nil {
+	return d.awaitStream(ctx, p, holder.Route)
+}
+
+func (d *driver) isLinked(holder client.Route) bool {
+	l := d.link.Load()
+	return l != nil && l.holder == holder && l.postmaster == d.server.postmaster() && d.server.configured().include(l.settings)
+}
+
+// hearsFrom asks only this machine. The holder's checks write, so a sound link is never silent for long.
+func (d *driver) hearsFrom(ctx context.Context, holder database.Holder) (hears bool) {
+	err := d.visit(ctx, holder.Quorum, func(conn session, flaw error) error {
+		seen, err := d.admit(ctx, conn, flaw, database.Act{Purpose: database.ToFollow, Token: holder.Token, Quorum: holder.Quorum})
+		if err != nil || conn == nil || seen.Reach.Epoch != holder.Token {
+			return err
+		}
+		if lacking, err := d.server.lackingLimits(ctx, conn, nil); len(lacking) > 0 {
+			d.link.Store(nil)
+			return err
+		}
+		return conn.QueryRow(ctx, "select exists (select from pg_stat_wal_receiver where status = 'streaming' and extract(epoch from now() - last_msg_receipt_time) < $1)",
+			timing.ReplicaWait.Seconds()).Scan(&hears)
+	})
+	return hears && err == nil
+}
+
+// connect waits for the server to start and to stop receiving, since only then is it known where its WAL ends. Meanwhile the files may
+// show that it could never follow, and so may never start.
+func (d *driver) connect(ctx context.Context, p *primary, holder database.Holder) error {
+	return until(ctx, func() (bool, error) {
+		if err := d.start(ctx); err != nil || d.server.postmaster() == 0 {
+			_, unfit := d.checkFit(ctx, p, nil)
+			return false, cmp.Or(unfit, err)
+		}
+		if !d.server.isStandby() {
+			return false, errors.New("the server is a primary, and has no lease")
+		}
+		if err := d.sealOwn(ctx); err != nil {
+			return false, err
+		}
+		postmaster := d.server.postmaster()
+		err := d.visit(ctx, holder.Quorum, func(conn session, _ error) error {
+			if err := d.prepare(ctx, p, conn); err != nil {
+				return err
+			}
+			return d.pointAt(ctx, p, link{holder: holder.Route, postmaster: postmaster})
+		})
+		if isAway(err) {
+			return false, nil
+		}
+		return true, err
+	})
+}
+
+func (d *driver) prepare(ctx context.Context, p *primary, conn session) error {
+	if err := d.server.awaitSeal(ctx, conn); err != nil {
 		return err
 	}
-	return p.conn.QueryRow(ctx, "select pg_read_file($1)", fmt.Sprintf("pg_wal/%08X.history", p.timeline)).Scan(&p.history)
-}
-
-// began returns the offset at which the primary's own timeline begins.
-func (p *primary) began() (offset uint64) {
-	for _, e := range p.history.endings() {
-		offset = e.offset
-	}
-	return offset
-}
-
-func needsRebuild(format string, args ...any) error {
-	return fmt.Errorf("%w: %s", database.ErrNeedsRebuild, fmt.Sprintf(format, args...))
-}
-
-// checkDescent fails unless the primary has the same database as this replica, and a history that continues the replica's. PostgreSQL's own
-// check would let some forks through: see history.go.
-func (d *driver) checkDescent(p *primary) error {
-	c, err := d.server.control()
-	if errors.Is(err, errNoData) {
-		return needsRebuild("%v", err)
-	} else if err != nil {
+	seen, err := d.checkFit(ctx, p, conn)
+	if err != nil {
 		return err
 	}
-	if fmt.Sprint(c.System) != p.system { // A rebuild could destroy a database that has been given another's shard by mistake.
-		return fmt.Errorf("the holder has another database: its system identifier is %s, and that of %s is %d", p.system, d.server.dir, c.System)
+	if _, err := d.server.signOnward(seen.timeline, ""); err != nil || conn == nil {
+		return err
 	}
+	if seen.signer.node == d.node { // The readers of a former primary's slots have gone to its successor, and the slots would keep WAL for ever.
+		if _, err := conn.Exec(ctx, "select pg_drop_replication_slot(slot_name) from pg_replication_slots where not active"); err != nil {
+			return err
+		}
+	}
+	lacking, err := d.server.lackingLimits(ctx, conn, p.limits)
+	if err != nil || len(lacking) == 0 {
+		return err
+	}
+	d.log.Warn("restarting the standby with the primary's higher limits", "settings", strings.Join(lacking.assignments(), " "))
+	if err := d.server.configure(lacking); err != nil {
+		return err
+	}
+	return cmp.Or(d.server.stop(ctx, d.server.postmaster()), errDown)
+}
+
+// checkFit fails unless the data can follow the primary as it is. An error matches ErrNeedsRebuild only if the data is missing, or is of
+// the primary's database. A rebuild could otherwise destroy one that has been given another's shard by mistake.
+func (d *driver) checkFit(ctx context.Context, p *primary, conn session) (seen sight, err error) {
+	seen, err = d.look(ctx, conn, nil)
+	switch {
+	case errors.Is(err, errNoData):
+		return seen, needsRebuild("%v", err)
+	case seen.timeline == 0:
+		return seen, err
+	case fmt.Sprint(seen.control.System) != p.system:
+		return seen, fmt.Errorf("%w: the holder has another database: its system identifier is %s, and that of %s is %d",
+			database.ErrForeign, p.system, d.server.dir, seen.control.System)
+	case errors.Is(err, database.ErrUnknown) && p.sharesAReignWith(seen.history):
+		seen.Data, seen.Reach.Offset, err = database.Led, seen.last.end, nil
+	case err == errNoCheckpoint && seen.Data == database.Led:
+		err = needsRebuild("%v", err)
+	}
+	if seen.Data == database.Unknown {
+		return seen, err
+	}
+	if refusal := d.guard.Admit(database.Act{Purpose: database.ToFollow, Token: p.token}, seen.Observation); refusal != nil || err != nil {
+		return seen, cmp.Or(refusal, err)
+	}
+	if seen.Data == database.Unled {
+		return seen, d.checkUnled(ctx, p, seen.extent)
+	}
+	if err := p.checkDescent(seen.extent); err != nil {
+		return seen, err
+	}
+	return seen, d.checkFetched(p, seen.timeline)
+}
+
+// sharesAReignWith reports whether a history has a signature that the primary's has too, or is wholly part of that.
+func (p *primary) sharesAReignWith(h history) bool {
+	for line := range strings.Lines(string(h.trimmed())) {
+		if signatureLine.MatchString(line) {
+			return strings.Contains(string(p.history), line)
+		}
+	}
+	return p.history.continues(h)
+}
+
+// checkFetched fails if recovery is heading for a later timeline that is not the primary's.
+func (d *driver) checkFetched(p *primary, own uint32) error {
 	_, known, err := d.server.timelines()
-	if err != nil {
+	if err != nil || known <= own {
 		return err
 	}
-	own, err := d.server.history(known)
-	if err == nil && !p.history.continues(own) {
-		return needsRebuild("its timeline %d is not in the holder's history", known)
+	fetched, err := d.server.history(known)
+	if err == nil && !p.history.continues(fetched) {
+		return needsRebuild("it has begun to fetch timeline %d, which is not in the holder's history", known)
 	}
 	return err
 }
 
-// connectTo gives the standby the primary's addresses too, since PostgreSQL would wait for a name server that is down.
-func (d *driver) connectTo(ctx context.Context, p *primary) error {
+// checkUnled lets data from before Tenure follow if the primary has all of it. If not, nothing shows that it may be replaced.
+func (d *driver) checkUnled(ctx context.Context, p *primary, x extent) error {
+	if d.server.has(adoption) {
+		return fmt.Errorf("%w: it has the file %s, and another node leads", database.ErrForeign, adoption)
+	}
+	err := p.checkDescent(x)
+	if err == nil {
+		err = p.checkSameWAL(ctx, d.server, x)
+	}
+	if errors.Is(err, database.ErrNeedsRebuild) {
+		return fmt.Errorf("%w: it has never been led, and %s; move %s away if it is not needed", database.ErrForeign,
+			strings.TrimPrefix(err.Error(), database.ErrNeedsRebuild.Error()+": "), d.server.dir)
+	}
+	return err
+}
+
+// pointAt gives the standby the primary's addresses too, since PostgreSQL would wait for a name server that is down.
+func (d *driver) pointAt(ctx context.Context, p *primary, l link) error {
 	host := p.login.keywords["host"]
 	ips, err := lookup.System.Host(ctx, host)
-	if err != nil {
+	if err = cmp.Or(err, d.writePassword(p)); err != nil {
 		return err
 	}
 	more := settings{
 		"application_name": d.node, "connect_timeout": "2",
 		"host": strings.Join(slices.Repeat([]string{host}, len(ips)), ","), "hostaddr": strings.Join(slices.Sorted(slices.Values(ips)), ","),
 	}
-	if password := p.conn.Config().Password; password != "" {
-		more["passfile"] = d.server.path("pgsql_tmp.tenure") // Backups leave out a file with that prefix.
-		line := "*:*:*:*:" + strings.NewReplacer(`\`, `\\`, `:`, `\:`).Replace(password) + "\n"
-		if err := plainfile.Write(more["passfile"], []byte(line), 0o600); err != nil {
-			return err
-		}
+	if p.conn.Config().Password != "" { // The path leads nowhere on another machine or after a restart, so no copy logs in under our name.
+		more["passfile"] = fmt.Sprintf("/proc/%d/cwd/%s", l.postmaster, passfile)
 	}
-	return d.server.receiveFrom(p.login.with(more).conninfo())
+	l.settings = sealed.with(uncovered).with(settings{"primary_conninfo": p.login.with(more).conninfo(), "tenure.node": d.node})
+	if d.server.postmaster() != l.postmaster {
+		return errDown
+	}
+	d.link.Store(&l)
+	return d.server.configure(l.settings)
 }
 
-// diagnose fails if a standby that does not stream yet never will.
-func (d *driver) diagnose(ctx context.Context, p *primary) error {
-	var replayed uint64
-	var paused, waits bool
-	err := d.pool.QueryRow(ctx, "select pg_is_wal_replay_paused(), exists (select from "+recovery+" and "+starved+"), pg_last_wal_replay_lsn() - '0/0'").Scan(&paused, &waits, &replayed)
-	if paused { // A reading that was cut short may have left it so.
-		_, err = d.pool.Exec(ctx, "select pg_wal_replay_resume()")
-	}
-	if err == nil && waits {
-		err = d.checkFork(ctx, p, replayed)
-	}
-	if isAway(err) && !errors.Is(err, database.ErrNeedsRebuild) {
+const passfile = "pgsql_tmp.tenure" // Backups leave out a file with that prefix.
+
+func (d *driver) writePassword(p *primary) error {
+	password := p.conn.Config().Password
+	if password == "" {
 		return nil
 	}
+	return plainfile.Write(d.server.path(passfile), []byte("*:*:*:*:"+strings.NewReplacer(`\`, `\\`, `:`, `\:`).Replace(password)+"\n"), 0o600)
+}
+
+// awaitStream returns once the standby has the primary's token, and has confirmed all that it had been sent when it was first seen.
+func (d *driver) awaitStream(ctx context.Context, p *primary, holder client.Route) error {
+	var mark uint64
+	diagnosed := time.Now()
+	return until(ctx, func() (bool, error) {
+		if !d.isLinked(holder) {
+			return false, errors.New("PostgreSQL has ended, or its settings have been changed")
+		}
+		var sent, flushed uint64
+		err := p.conn.QueryRow(ctx, `select coalesce(max(sent_lsn) - '0/0', 0), coalesce(max(flush_lsn) - '0/0', 0) from pg_stat_replication
+			where application_name = $1 and state = 'streaming'`, d.node).Scan(&sent, &flushed)
+		if mark == 0 && sent > p.history.began() {
+			mark = sent
+		}
+		if err != nil || mark != 0 && flushed >= mark || time.Since(diagnosed) < time.Second {
+			return mark != 0 && flushed >= mark, err
+		}
+		diagnosed = time.Now()
+		return false, d.diagnose(ctx, p)
+	})
+}
+
+// diagnose fails if a standby that does not stream yet never will: it needs WAL that neither the primary nor an archive has.
+func (d *driver) diagnose(ctx context.Context, p *primary) error {
+	beyondArchive := true
+	err := d.pool.QueryRow(ctx, `select current_setting('restore_command') = '' or exists (select from pg_stat_activity
+		where backend_type = 'startup' and wait_event in ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval'))`).Scan(&beyondArchive)
+	if !beyondArchive || err != nil && sqlState(err) != "57P03" {
+		return err
+	}
+	x, err := d.server.extent(ctx)
+	if err == nil {
+		err = p.checkDescent(x)
+	}
+	if err == nil {
+		_, err = p.fetch(ctx, x.last.end)
+	}
 	return err
 }
 
-func (d *driver) checkFork(ctx context.Context, p *primary, replayed uint64) error {
-	conn, err := d.login.replicate(ctx)
+// PrepareRebuild gives the hook the directory, the holder's port and the identifier by which to check both. A rewind would take forked
+// data for a copy of the holder's up to the end of their common timeline.
+func (d *driver) PrepareRebuild(ctx context.Context, holder database.Holder) ([]string, error) {
+	p, err := d.meet(ctx, holder)
 	if err != nil {
+		return nil, err
+	}
+	defer p.conn.Close(ctx)
+	var seen sight
+	looked := false
+	err = d.visit(ctx, client.Quorum{}, func(conn session, _ error) (err error) {
+		looked = true
+		seen, err = d.checkFit(ctx, p, conn)
 		return err
+	})
+	if !looked && !errors.Is(err, errMuddled) {
+		seen, err = d.checkFit(ctx, p, nil)
 	}
-	defer conn.Close(ctx)
-	_, own, err := identify(ctx, conn)
-	if err != nil {
-		return err
+	if err != nil && (!errors.Is(err, database.ErrNeedsRebuild) || errors.Is(err, database.ErrForeign)) {
+		return nil, err
 	}
-	next := p.timeline
-	for _, e := range slices.Backward(p.history.endings()) {
-		if e.timeline == own && replayed > e.offset {
-			return needsRebuild("it has %d bytes of WAL that the holder lacks", replayed-e.offset)
-		} else if replayed < e.offset {
-			next = e.timeline
-		}
+	if err := d.guard.Admit(database.Act{Purpose: database.ToRebuild, Token: holder.Token}, seen.Observation); err != nil {
+		return nil, err
 	}
-	return p.checkHasWAL(ctx, next, replayed)
-}
-
-// checkHasWAL asks for the WAL as the standby does. A list of files would not show what an archive has had renamed.
-func (p *primary) checkHasWAL(ctx context.Context, timeline uint32, offset uint64) error {
-	conn, err := p.login.replicate(ctx)
-	if err != nil {
-		return err
-	}
-	defer conn.PgConn().Conn().Close()
-	wire := conn.PgConn().Frontend()
-	wire.SendQuery(&pgproto3.Query{String: fmt.Sprintf("START_REPLICATION %X/%X TIMELINE %d", offset>>32, uint32(offset), timeline)})
-	for err = wire.Flush(); err == nil; {
-		var message pgproto3.BackendMessage
-		message, err = conn.PgConn().ReceiveMessage(ctx)
-		switch message := message.(type) {
-		case *pgproto3.CopyData:
-			return nil
-		case *pgproto3.ErrorResponse:
-			const undefinedFile = "58P01"
-			if message.Code == undefinedFile {
-				return needsRebuild("%s on the holder; raise wal_keep_size to keep more", message.Message)
-			}
-			return nil
-		}
-	}
-	return err
+	return []string{
+		"TENURE_DATA_DIR=" + d.server.dir, "TENURE_HOLDER_PORT=" + p.login.keywords["port"], "TENURE_SYSTEM_ID=" + p.system,
+		fmt.Sprint("TENURE_FORKED=", seen.Fork != nil),
+	}, nil
 }

@@ -3,6 +3,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,7 +28,6 @@ import (
 )
 
 const (
-	bin      = "/usr/lib/postgresql/15/bin/"
 	patience = time.Minute
 	password = `s3:cr\et' word`
 )
@@ -35,6 +35,8 @@ const (
 var (
 	twoOfThree  = client.Quorum{Copies: 2, Members: []string{"a", "b", "c"}}
 	rebuildHook []byte
+	// PGBIN names another PostgreSQL than Debian's.
+	bin = cmp.Or(os.Getenv("PGBIN"), "/usr/lib/postgresql/15/bin") + "/"
 )
 
 // TestMain becomes the user postgres, as the driver must be.
@@ -78,7 +80,7 @@ func trio(t *testing.T, conf ...string) (a, b, c *replica) {
 	for _, r := range []*replica{a, b, c} {
 		r.demote()
 		r.position(false)
-		r.check(r.Verify(r.ctx, twoOfThree))
+		r.retry(r.examine)
 	}
 	a.promote(1, b, c)
 	a.exec("create table t (id int)")
@@ -96,7 +98,7 @@ func newReplica(t *testing.T, name, host string, conf []string) *replica {
 	query := url.Values{"host": {r.home}, "port": {"15432"}, "data-dir": {r.home + "/data"},
 		"start": {fmt.Sprintf("%spg_ctl start -D %s/data -l %[2]s/log -o --config_file=%[2]s/postgresql.conf", bin, r.home)}}
 	u := &url.URL{Scheme: "postgres", User: url.UserPassword("postgres", password), RawQuery: query.Encode()}
-	r.driver = must(Open(database.Config{URL: u, Node: name, Shard: "orders", Log: slog.New(slog.DiscardHandler)})).(*driver)
+	r.driver = must(Open(database.Config{URL: u, Node: name, Shard: "orders", Log: slog.New(slog.DiscardHandler), Guard: database.Terms{Node: name, Shard: "orders"}})).(*driver)
 	t.Cleanup(func() {
 		cancel()
 		r.Close()
@@ -121,7 +123,7 @@ func (r *replica) endStarts() error {
 	return until(ctx, func() (bool, error) {
 		r.server.mu.Lock()
 		defer r.server.mu.Unlock()
-		return r.server.killAll() == 0 && (!r.server.starting || r.server.failure != nil), nil
+		return r.server.killAll() && (!r.server.starting || r.server.failure != nil), nil
 	})
 }
 
@@ -151,6 +153,8 @@ func (r *replica) initdb() {
 	r.run(bin+"initdb", "-D", "data", "-U", "postgres", "--pwfile", "password", "--data-checksums", "--no-sync", "--wal-segsize", "1", "--locale", "C")
 }
 
+func (r *replica) examine() error { return database.Examine(r.ctx, r.driver, r.guard, twoOfThree) }
+
 func (r *replica) demote() {
 	r.t.Helper()
 	ctx, cancel := context.WithTimeout(r.ctx, 10*time.Second)
@@ -160,7 +164,7 @@ func (r *replica) demote() {
 
 // crash leaves the server down until the driver is next called.
 func (r *replica) crash() {
-	r.check(until(r.ctx, func() (bool, error) { return r.server.killAll() == 0, nil }))
+	r.check(until(r.ctx, func() (bool, error) { return r.server.killAll(), nil }))
 }
 
 func (r *replica) position(vacant bool) (position client.Position) {
@@ -221,8 +225,10 @@ func (r *replica) rebuild(holder *replica) (copied bool) {
 	if err := r.follow(holder); !errors.Is(err, database.ErrNeedsRebuild) {
 		r.t.Fatalf("%s was not said to need a rebuild: %v", r.node, err)
 	}
-	cmd := r.command(r.ctx, "/bin/bash", "rebuild", r.home+"/data", "15432")
-	cmd.Env = append(cmd.Env, "TENURE_HOLDER_ADDRESS="+holder.host)
+	cmd := r.command(r.ctx, "/bin/bash", "rebuild")
+	env, err := r.PrepareRebuild(r.ctx, holder.holder())
+	r.check(err)
+	cmd.Env = append(append(cmd.Env, env...), "TENURE_HOLDER_ADDRESS="+holder.host)
 	printed, err := cmd.CombinedOutput()
 	r.t.Logf("the rebuild of %s:\n%s", r.node, printed)
 	r.check(err)

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/url"
 	"os"
 	"regexp"
+	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -17,8 +19,10 @@ import (
 // A history is the text of a timeline's history file. It has a line for each earlier timeline, with the offset at which that was left.
 //
 // Two standbys that are promoted without hearing of each other take the same timeline, often at the same offset, and PostgreSQL
-// would let one follow the other and confirm WAL that does not fit its own. So before a promotion we add a comment with the token to the
+// would let one follow the other and confirm WAL that does not fit its own. So before a promotion we add a comment, the [signature], to the
 // present file. PostgreSQL copies that into the next, which every standby fetches before any of its WAL. Different reigns then have different texts.
+//
+// That is also where the token is stored. No dump has it, no lock hides it, and no statement changes it.
 type history string
 
 // lastComments belong to the next timeline, which may never have begun.
@@ -44,6 +48,51 @@ func (h history) endings() (all []ending) {
 		}
 	}
 	return all
+}
+
+// endOf returns where an ancestor was left.
+func (h history) endOf(timeline uint32) (offset uint64, found bool) {
+	for _, e := range h.endings() {
+		if e.timeline == timeline {
+			return e.offset, true
+		}
+	}
+	return 0, false
+}
+
+// began returns the offset at which the history's own timeline begins.
+func (h history) began() (offset uint64) {
+	for _, e := range h.endings() {
+		offset = e.offset
+	}
+	return offset
+}
+
+// A signature says whose promotion began a timeline. Those of the release before have only the token.
+type signature struct {
+	token       uint64
+	node, shard string
+}
+
+var signatureLine = regexp.MustCompile(`^# The next timeline is that of token (\d+)(?:, on (\S+), for (\S+))?\.\n`)
+
+func (s signature) String() string {
+	return fmt.Sprintf("# The next timeline is that of token %d, on %s, for %s.\n", s.token, s.node, url.PathEscape(s.shard))
+}
+
+// lastSignature also reports whether that is of the history's own timeline. If not, something else has promoted the server since.
+func (h history) lastSignature() (last signature, own bool) {
+	since := 0
+	for line := range strings.Lines(string(h.trimmed())) {
+		if found := signatureLine.FindStringSubmatch(line); found != nil {
+			last.token, _ = strconv.ParseUint(found[1], 10, 64) // We have written it.
+			last.shard, _ = url.PathUnescape(found[3])
+			last.node, since = found[2], 0
+		} else {
+			since += len(history(line).endings())
+		}
+	}
+	return last, last.token != 0 && since == 1
 }
 
 func (s *server) historyPath(timeline uint32) string {
@@ -90,19 +139,25 @@ func identify(ctx context.Context, conn *pgx.Conn) (system string, timeline uint
 	return system, timeline, err
 }
 
-func (d *driver) signNextTimeline(ctx context.Context, token uint64) error {
-	conn, err := d.login.replicate(ctx)
-	if err != nil {
-		return err
+// sign ends a timeline's history with a comment, or with none. One that stayed would be copied by a promotion that is not ours.
+func (s *server) sign(timeline uint32, comment string) error {
+	present, err := s.history(timeline)
+	if wanted := present.trimmed() + history(comment); err == nil && wanted != present {
+		return plainfile.Write(s.historyPath(timeline), []byte(wanted), 0o600)
 	}
-	defer conn.Close(ctx)
-	_, timeline, err := identify(ctx, conn)
-	if err != nil {
-		return err
+	return err
+}
+
+// signOnward signs each timeline that a promotion could leave: the one of the last record, and any later one that has been fetched.
+// It returns the last of those.
+func (s *server) signOnward(timeline uint32, comment string) (known uint32, err error) {
+	if _, known, err = s.timelines(); err == nil {
+		err = s.sign(timeline, comment)
 	}
-	present, err := d.server.history(timeline)
-	if err != nil {
-		return err
+	for later := timeline + 1; later <= known && err == nil; later++ {
+		if err = s.sign(later, comment); errors.Is(err, fs.ErrNotExist) {
+			err = nil
+		}
 	}
-	return plainfile.Write(d.server.historyPath(timeline), fmt.Appendf(nil, "%s# The next timeline is that of token %d.\n", present.trimmed(), token), 0o600)
+	return max(timeline, known), err
 }

@@ -1,23 +1,27 @@
 // Package postgres is the driver for PostgreSQL with streaming replication. It runs on the server's machine, as the server's user.
 //
-// Four rules keep every confirmed write:
+// Five rules keep every confirmed write:
 //
 //   - The data directory has standby.signal even while the server leads, so whatever starts the server starts a standby.
 //   - A standby's synchronous_standby_names is [nobody]. A promotion changes that only once the quorum has the token, so every
 //     replica that has helped to confirm a write can be matched by one that has its epoch.
-//   - A standby is read for a vacancy only once it has stopped receiving, and has replayed all that it has.
-//   - A standby connects only to a primary whose history of timelines continues its own. See history.go.
+//   - A position is read from the files. Its offset is the end of the WAL (extent.go), and its epoch is the token with which the timeline
+//     of the last record was signed (history.go). Data with WAL that no holder wrote has none (observe.go).
+//   - A standby is read for a vacancy only once it has stopped receiving (seal.go).
+//   - A standby connects only to a primary that has all of its WAL (holder.go).
 package postgres
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgxpool"
 
@@ -32,15 +36,18 @@ type driver struct {
 	node   string
 	shard  string
 	login  login
+	log    *slog.Logger
+	guard  database.Guard
 	pool   *pgxpool.Pool
 	server *server
 	// quorum is the one that the primary has been given, and is never nil. changing is held while the server is being told of it.
 	quorum   atomic.Pointer[client.Quorum]
 	changing sync.Mutex
-	pausing  chan struct{} // It is full while a reading may pause recovery, which another would resume.
-	// reign is that of the last promotion. final is where an orderly demotion has ended it, until the server has been read again.
-	reign atomic.Pointer[reign]
-	final atomic.Pointer[client.Position]
+	// reign is that of the last promotion. demoted says that an orderly demotion has ended it, and the server has not been read since.
+	reign     atomic.Pointer[reign]
+	demoted   atomic.Bool
+	link      atomic.Pointer[link]
+	floorless sync.Once
 }
 
 type reign struct {
@@ -57,7 +64,7 @@ func Open(c database.Config) (database.Database, error) {
 	}
 	query.Del("data-dir")
 	query.Del("start")
-	d := &driver{node: c.Node, shard: c.Shard, server: s, pausing: make(chan struct{}, 1)}
+	d := &driver{node: c.Node, shard: c.Shard, log: c.Log, guard: c.Guard, server: s}
 	d.quorum.Store(new(client.Quorum))
 	if d.login, err = loginOf(c.URL, query); err != nil {
 		return nil, err
@@ -70,41 +77,22 @@ func Open(c database.Config) (database.Database, error) {
 
 func (d *driver) DemotesByRestarting() {}
 
-func (d *driver) IsBlank() bool { return d.server.isBlank() }
-
 func (d *driver) Close() { d.pool.Close() }
 
-func (d *driver) Processes(context.Context) ([]int, error) { return d.server.family() }
+func (d *driver) Processes(context.Context) ([]int, error) {
+	if postmaster := d.server.postmaster(); postmaster != 0 {
+		return []int{postmaster}, nil
+	}
+	return nil, fmt.Errorf("no server runs in %s", d.server.dir)
+}
 
-func (d *driver) Verify(ctx context.Context, quorum client.Quorum) error {
-	if _, err := d.standbyNames(quorum); err != nil {
-		return err
+// Orphans returns the processes of a server whose postmaster has died. One that is busy does not notice, and may yet commit.
+func (d *driver) Orphans() ([]int, error) {
+	pids, err := d.server.processes()
+	if d.server.postmaster() != 0 {
+		return nil, err
 	}
-	var superuser bool
-	if err := d.pool.QueryRow(ctx, "select current_setting('is_superuser')::bool").Scan(&superuser); err != nil {
-		return err
-	}
-	if !superuser {
-		return unsuitable("the URL's user must be a superuser")
-	}
-	var dir, flaw string
-	err := d.pool.QueryRow(ctx, `select current_setting('data_directory'), coalesce(min(case
-		when name = 'server_version_num' and setting::int < 140000 then 'PostgreSQL must be of version 14 or later'
-		when name = 'hot_standby' and setting = 'off' or name = 'fsync' and setting = 'off' then name || ' must be on'
-		when name = 'max_wal_senders' and setting::int < 2 * $2 + 2 then name || ' must be at least ' || 2 * $2 + 2
-		when name = 'synchronous_commit' and $1 and setting not in ('on', 'remote_apply') then 'under a quorum, synchronous_commit must be on or remote_apply'
-		when name in ('synchronous_standby_names', 'primary_conninfo') and source = 'command line' then name || ' must not be on the command line'
-		when name = 'primary_slot_name' and setting <> '' then 'primary_slot_name must be empty, since the next primary will lack the slot'
-		end), '') from pg_settings`, quorum.Copies > 1, len(quorum.Members)).Scan(&dir, &flaw)
-	switch {
-	case err != nil:
-		return err
-	case !sameFile(dir, d.server.dir):
-		return unsuitable("the server at the URL has its data in %s, and data-dir is %s", dir, d.server.dir)
-	case flaw != "":
-		return unsuitable("%s", flaw)
-	}
-	return nil
+	return pids, err
 }
 
 func unsuitable(format string, args ...any) error {
@@ -127,25 +115,33 @@ func (d *driver) confirmers(quorum client.Quorum) []string {
 func (d *driver) standbyNames(quorum client.Quorum) (string, error) {
 	for _, name := range append([]string{d.node}, quorum.Members...) {
 		if !plainName.MatchString(name) {
-			return "", unsuitable("%q cannot be a standby's name: use up to 63 letters, digits and marks of _.:/@-", name)
+			return "", fmt.Errorf("%q cannot be a standby's name: use up to 63 letters, digits and marks of _.:/@-", name)
 		}
 	}
-	confirmers := d.confirmers(quorum)
-	switch {
-	case len(confirmers) == 0:
-		return "", nil
-	case quorum.Copies > 2 || !slices.Contains(quorum.Members, d.node):
-		return "", unsuitable("a quorum must have this node among its members, and at most 2 copies: " +
-			"PostgreSQL counts connections, so a standby that has reconnected could count twice")
+	if err := (database.Terms{Node: d.node}).CheckQuorum(quorum); err != nil || len(d.confirmers(quorum)) == 0 {
+		return "", err
 	}
-	return `ANY 1 ("` + strings.Join(confirmers, `", "`) + `")`, nil
+	return `ANY 1 ("` + strings.Join(d.confirmers(quorum), `", "`) + `")`, nil
 }
 
 func (d *driver) SetQuorum(ctx context.Context, quorum client.Quorum) error {
 	d.changing.Lock()
 	defer d.changing.Unlock()
+	r := d.reign.Load()
+	if r == nil {
+		return errNotLeading
+	}
+	err := d.visit(ctx, quorum, func(conn session, flaw error) error {
+		_, err := d.admit(ctx, conn, flaw, database.Act{Purpose: database.ToLead, Token: r.token, Quorum: quorum})
+		return err
+	})
+	if err != nil {
+		return err
+	}
 	return d.setQuorum(ctx, quorum)
 }
+
+var errNotLeading = errors.New("the server that was promoted has ended")
 
 func (d *driver) setQuorum(ctx context.Context, quorum client.Quorum) error {
 	names, err := d.standbyNames(quorum)
@@ -161,8 +157,13 @@ func (d *driver) setQuorum(ctx context.Context, quorum client.Quorum) error {
 			return err
 		}
 	}
+	if err := layFloor(ctx, d.pool); err != nil {
+		d.floorless.Do(func() {
+			d.log.Warn("ALTER SYSTEM RESET would lift the quorum for a moment; end postgresql.conf with this line", "line", floor, "because", err)
+		})
+	}
 	d.quorum.Store(&quorum)
-	if err := d.server.configure(settings{"synchronous_standby_names": names}); err != nil {
+	if err := d.server.configure(settings{"synchronous_standby_names": names, "tenure.node": d.node, "primary_conninfo": ""}); err != nil {
 		return err
 	}
 	// Each process reloads by itself, and a standby counts for as long as its sender thinks so.
@@ -176,22 +177,50 @@ func (d *driver) setQuorum(ctx context.Context, quorum client.Quorum) error {
 
 // Check writes, so that it notices a disk that has hung. It also lets commits through once a standby follows, if none did in the promotion.
 func (d *driver) Check(ctx context.Context) error {
-	if _, err := commitWith(ctx, d.pool, nil); err != nil || !d.changing.TryLock() {
-		return err
+	if r := d.reign.Load(); r == nil || r.postmaster != d.server.postmaster() {
+		return errNotLeading
 	}
-	defer d.changing.Unlock()
+	_, err := commitWith(ctx, d.pool, nil)
+	if err == nil && d.changing.TryLock() {
+		err = d.restore(ctx)
+		d.changing.Unlock()
+	}
+	if isFull(err) {
+		return fmt.Errorf("%w: %w", database.ErrBusy, err)
+	}
+	return err
+}
+
+// restore puts back what keeps a primary's writes safe. Any that it has confirmed alone meanwhile are best saved by letting it lead on.
+func (d *driver) restore(ctx context.Context) error {
+	if !d.server.has("standby.signal") {
+		if err := d.server.pin(); err != nil {
+			return err
+		}
+	}
 	quorum := *d.quorum.Load()
 	wanted, err := d.standbyNames(quorum)
 	if err != nil {
 		return err
 	}
 	var names string
-	err = d.pool.QueryRow(ctx, "show synchronous_standby_names").Scan(&names)
-	switch {
-	case err != nil || names == wanted:
+	var weak []string
+	err = d.pool.QueryRow(ctx, `select current_setting('synchronous_standby_names'), array(select name from pg_settings where source = 'configuration file'
+		and (name = 'fsync' or name = 'synchronous_commit' and $1) and setting not in ('on', 'remote_apply'))`, wanted != "").Scan(&names, &weak)
+	if err != nil {
 		return err
-	case names != nobody:
-		return errors.New("synchronous_standby_names has been changed, and no longer keeps the quorum; leave it to tenure hold")
+	}
+	for _, name := range weak {
+		d.log.Warn("a setting that could lose commits is put back", "setting", name)
+		if err := d.server.configure(settings{name: "on"}); err != nil {
+			return err
+		}
+	}
+	if names == wanted && d.server.configured().include(settings{"synchronous_standby_names": wanted}) {
+		return nil
+	}
+	if names != nobody {
+		d.log.Warn("synchronous_standby_names is put back; leave it to tenure hold", "was", names)
 	}
 	if err := d.setQuorum(ctx, quorum); !errors.Is(err, errNoStandby) {
 		return err
@@ -202,21 +231,35 @@ func (d *driver) Check(ctx context.Context) error {
 // Demote restarts a primary, since PostgreSQL has no other way back to being a standby.
 func (d *driver) Demote(ctx context.Context) error {
 	reign, postmaster := d.reign.Swap(nil), d.server.postmaster()
-	if err := d.server.stopUnlessStandby(ctx); err != nil {
+	if postmaster != 0 && d.server.isStandby() && (reign == nil || reign.postmaster != postmaster) {
+		return nil
+	}
+	if reign == nil && postmaster != 0 {
+		if err := d.checkOwnPrimary(ctx); err != nil {
+			return err
+		}
+	}
+	if err := d.server.stop(ctx, postmaster); err != nil {
 		return err
 	}
-	// A shutdown's last record is its checkpoint. A replica is always at the end of a record, so one that is past its start has all of it.
-	const shutDown = 1
-	if c, err := d.server.control(); err == nil && c.State == shutDown && reign != nil && reign.postmaster == postmaster {
-		d.final.Store(&client.Position{Epoch: reign.token, Offset: c.Checkpoint + 1})
-	}
+	c, _ := d.server.control() // Its state is then none.
+	d.demoted.Store(c.State == shutDown)
 	if d.server.postmaster() == 0 {
 		var standby bool
 		if d.pool.QueryRow(ctx, "select pg_is_in_recovery()").Scan(&standby) == nil && !standby {
 			return fmt.Errorf("a primary answers at the URL, and is not the server of %s", d.server.dir)
 		}
-		_ = d.server.configure(settings{"synchronous_standby_names": nobody}) // In case somebody removes standby.signal. It may have no data.
 	}
-	_ = d.server.start() // A server that is down confirms nothing, and Position and Follow report why it is.
+	_ = d.start(ctx) // A server that is down confirms nothing, and Position and Follow report why it is.
+	return nil
+}
+
+// checkOwnPrimary is for one that we have not promoted. It may be another shard's. One that cannot be seen to be so is stopped.
+func (d *driver) checkOwnPrimary(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if _, err := d.admit(ctx, d.pool, nil, database.Act{Purpose: database.ToDemote}); errors.Is(err, database.ErrOtherShard) {
+		return err
+	}
 	return nil
 }

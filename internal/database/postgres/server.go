@@ -3,24 +3,18 @@ package postgres
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
-	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
-
-	"tenure/internal/process/plainfile"
 )
 
 // A server is PostgreSQL as its files and processes show it. None of this needs SQL, which a standby may refuse until it has more WAL.
@@ -31,9 +25,10 @@ type server struct {
 	mu       sync.Mutex // It guards the files that we write, and the fields below.
 	starting bool
 	failure  error // That of the last start.
-}
 
-var errNoData = errors.New("the data directory is missing or empty")
+	reading  chan struct{} // It is full while the WAL is read, and guards the bookmark.
+	bookmark bookmark
+}
 
 func newServer(node, dir, startCommand string, log *slog.Logger) (*server, error) {
 	if runtime.GOOS != "linux" {
@@ -42,13 +37,20 @@ func newServer(node, dir, startCommand string, log *slog.Logger) (*server, error
 	if !filepath.IsAbs(dir) {
 		return nil, errors.New("the URL needs data-dir=DIR, the absolute path of PostgreSQL's data directory")
 	}
-	if info, err := os.Stat(dir); err == nil && int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() {
+	if info, err := os.Stat(dir); err == nil && !isOurs(info) {
 		return nil, fmt.Errorf("run tenure hold as the user who owns %s, since it writes files there that PostgreSQL must read", dir)
 	}
-	return &server{node: node, dir: filepath.Clean(dir), startCommand: startCommand, log: log}, nil
+	return &server{node: node, dir: filepath.Clean(dir), startCommand: startCommand, log: log, reading: make(chan struct{}, 1)}, nil
 }
 
+func isOurs(file os.FileInfo) bool { return int(file.Sys().(*syscall.Stat_t).Uid) == os.Geteuid() }
+
 func (s *server) path(name string) string { return filepath.Join(s.dir, name) }
+
+func (s *server) has(name string) bool {
+	_, err := os.Lstat(s.path(name))
+	return err == nil
+}
 
 func sameFile(a, b string) bool {
 	first, err := os.Stat(a)
@@ -79,87 +81,81 @@ func (s *server) postmaster() int {
 	return 0
 }
 
-// family has the postmaster and as many of its children as tenure hold takes, since one that is busy outlives it for a while.
-func (s *server) family() ([]int, error) {
-	postmaster := s.postmaster()
-	if postmaster == 0 {
-		return nil, fmt.Errorf("no server runs in %s", s.dir)
-	}
-	children, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", postmaster)) // It may have ended.
-	pids := []int{postmaster}
-	for _, child := range strings.Fields(string(children)) {
-		if pid, err := strconv.Atoi(child); err == nil && len(pids) < 128 {
+// processes returns all that work in the data directory.
+func (s *server) processes() (pids []int, err error) {
+	entries, err := os.ReadDir("/proc")
+	for _, entry := range entries {
+		if pid, err := strconv.Atoi(entry.Name()); err == nil && s.owns(pid) {
 			pids = append(pids, pid)
 		}
 	}
-	return pids, nil
+	return pids, err
 }
 
-// killAll returns how many processes the server had left.
-func (s *server) killAll() (found int) {
-	entries, _ := os.ReadDir("/proc") // Linux has it.
-	for _, entry := range entries {
-		if pid, err := strconv.Atoi(entry.Name()); err == nil && s.owns(pid) {
-			_ = syscall.Kill(pid, syscall.SIGKILL) // It may have ended.
-			found++
-		}
+func signalAll(pids []int, signal syscall.Signal) {
+	for _, pid := range pids {
+		_ = syscall.Kill(pid, signal) // It may have ended.
 	}
-	return found
 }
 
-// A control is the start of global/pg_control, which is the same in every version.
-type control struct {
-	System           uint64
-	Version, Catalog uint32
-	State, _         uint32
-	Time, Checkpoint uint64
-}
-
-func (s *server) control() (c control, err error) {
-	text, err := os.ReadFile(s.path("global/pg_control"))
-	if errors.Is(err, fs.ErrNotExist) {
-		return c, errNoData
-	} else if err == nil {
-		_, err = binary.Decode(text, binary.NativeEndian, &c)
-	}
-	return c, err
+// killAll reports whether the server has been shown to have no process left. It stops them all first: a commit that saw its postmaster
+// die would give up its wait for a standby, and show its rows to the other sessions.
+func (s *server) killAll() (gone bool) {
+	pids, err := s.processes()
+	signalAll(pids, syscall.SIGSTOP)
+	signalAll(pids, syscall.SIGKILL)
+	return len(pids) == 0 && err == nil
 }
 
 // isStandby reports whether a running server is a standby. One that is still starting counts as one if it has standby.signal.
 func (s *server) isStandby() bool {
-	const shutDownInRecovery, inCrashRecovery, inArchiveRecovery = 2, 4, 5
-	if _, err := os.Stat(s.path("standby.signal")); err != nil {
-		return false
-	}
 	c, err := s.control()
-	return err == nil && (slices.Contains([]uint32{shutDownInRecovery, inCrashRecovery, inArchiveRecovery}, c.State) ||
+	return err == nil && s.has("standby.signal") && (c.State.wasStandbys() || c.State == inCrashRecovery ||
 		!strings.Contains(s.lockFile(), "\nready") && !strings.Contains(s.lockFile(), "\nstopping"))
 }
 
-// stopUnlessStandby begins with a fast shutdown, which sends the standbys all the WAL, so that the server can follow them with no rewind.
+// stop begins with a fast shutdown, which sends the standbys all the WAL, so that the server can follow them with no rewind.
 // That may wait for ever, as for an archive or a standby that is lost. So it has three quarters of the time, and then becomes a crash.
-func (s *server) stopUnlessStandby(ctx context.Context) error {
-	pid := s.postmaster()
-	if pid != 0 && s.isStandby() {
-		return nil
+// It returns once no process is left but those of a standby that has been started since.
+func (s *server) stop(ctx context.Context, postmaster int) error {
+	orderly := ctx
+	if deadline, ok := ctx.Deadline(); ok {
+		var cancel context.CancelFunc
+		orderly, cancel = context.WithTimeout(ctx, time.Until(deadline)*3/4)
+		defer cancel()
 	}
-	if pid != 0 && syscall.Kill(pid, syscall.SIGINT) == nil {
-		orderly := ctx
-		if deadline, ok := ctx.Deadline(); ok {
-			var cancel context.CancelFunc
-			orderly, cancel = context.WithTimeout(ctx, time.Until(deadline)*3/4)
-			defer cancel()
-		}
-		if until(orderly, func() (bool, error) { return !s.owns(pid), nil }) != nil {
+	if postmaster != 0 {
+		s.beginShutdown(orderly, postmaster)
+		if until(orderly, func() (bool, error) { return !s.owns(postmaster), nil }) != nil {
 			s.log.Warn("PostgreSQL is killed, since it has not shut down in time; run CHECKPOINT before planned work, or raise --demote-time")
 		}
 	}
-	return s.kill(ctx)
+	return until(ctx, func() (bool, error) {
+		successor := s.postmaster()
+		return successor != 0 && successor != postmaster && s.isStandby() || s.killAll(), nil
+	})
 }
 
-// kill returns once no process is left but those of a standby that has been started since.
-func (s *server) kill(ctx context.Context) error {
-	return until(ctx, func() (bool, error) { return s.postmaster() != 0 && s.isStandby() || s.killAll() == 0, nil })
+// beginShutdown holds the sessions still until the postmaster has told them all to end. Each that is told gives up its wait for a standby
+// and shows its rows, and another that still ran could confirm a retry which had found them.
+func (s *server) beginShutdown(ctx context.Context, postmaster int) {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", postmaster)) // It may have ended.
+	var children []int
+	for _, child := range strings.Fields(string(text)) {
+		if pid, err := strconv.Atoi(child); err == nil {
+			children = append(children, pid)
+		}
+	}
+	signalAll(children, syscall.SIGSTOP)
+	signalAll([]int{postmaster}, syscall.SIGINT)
+	err := until(ctx, func() (bool, error) { // It notes that it is stopping, sends the signals, and only then sleeps.
+		stopping := strings.Contains(s.lockFile(), "\nstopping")
+		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", postmaster))
+		return stopping && bytes.Contains(stat, []byte(") S ")) || !s.owns(postmaster), nil
+	})
+	if err == nil { // Otherwise they are about to be killed.
+		signalAll(children, syscall.SIGCONT)
+	}
 }
 
 // pin makes the server's next start a standby's, by writing standby.signal. PostgreSQL reads that file only at a start, and removes it in a
@@ -180,8 +176,8 @@ func (s *server) sync() error {
 }
 
 // start does nothing to a server that runs, and does not wait for one that does not. Without a command it leaves the start to a
-// service manager. It returns why the last start failed.
-func (s *server) start() error {
+// service manager. It returns why the last start failed. The server starts sealed, since nobody knows yet what its data can follow.
+func (s *server) start(prepare func() error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.postmaster() != 0 {
@@ -193,11 +189,14 @@ func (s *server) start() error {
 	if s.starting {
 		return s.failure
 	}
-	if err := errors.Join(s.pin(), s.forgetUnreachedTimelines()); err != nil || s.startCommand == "" {
+	if err := prepare(); err != nil {
+		return err
+	}
+	if err := errors.Join(s.pin(), s.forgetUnreachedTimelines(), s.writeSeal()); err != nil || s.startCommand == "" {
 		return err
 	}
 	// What is left of the last server would keep the next from starting. One that was killed as it began has left an empty file.
-	if s.killAll() == 0 && s.lockFile() == "" {
+	if s.postmaster() == 0 && s.killAll() && s.lockFile() == "" {
 		_ = os.Remove(s.path("postmaster.pid")) // As a rule there is none.
 	}
 	s.starting = true
@@ -228,63 +227,4 @@ func (s *server) runStartCommand() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.starting, s.failure = false, nil
-}
-
-// settings are values by name, of the server or of a connection.
-type settings map[string]string
-
-// assignments are in a form that both postgresql.conf and libpq take.
-func (s settings) assignments() (all []string) {
-	escaped := strings.NewReplacer(`\`, `\\`, `'`, `\'`)
-	for _, name := range slices.Sorted(maps.Keys(s)) {
-		all = append(all, name+"='"+escaped.Replace(s[name])+"'")
-	}
-	return all
-}
-
-// configure does what ALTER SYSTEM and a reload would.
-func (s *server) configure(wanted settings) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	path := s.path("postgresql.auto.conf")
-	old, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	var ours, others []string
-	for line := range strings.Lines(string(old)) {
-		name, _, _ := strings.Cut(line, "=")
-		if _, found := wanted[strings.ToLower(strings.TrimSpace(name))]; found {
-			ours = append(ours, strings.TrimSpace(line))
-		} else {
-			others = append(others, strings.TrimSpace(line))
-		}
-	}
-	if !slices.Equal(ours, wanted.assignments()) {
-		text := strings.Join(append(others, wanted.assignments()...), "\n") + "\n"
-		if err := errors.Join(plainfile.Write(path, []byte(text), 0o600), s.sync()); err != nil {
-			return err
-		}
-	}
-	if pid := s.postmaster(); pid != 0 {
-		return syscall.Kill(pid, syscall.SIGHUP)
-	}
-	return nil
-}
-
-// receiveFrom gives a standby its settings. With no conninfo it receives from nobody.
-func (s *server) receiveFrom(conninfo string) error {
-	// PostgreSQL would wait 5 s before it tried again, and commits may be waiting for it.
-	return s.configure(settings{"primary_conninfo": conninfo, "synchronous_standby_names": nobody, "wal_retrieve_retry_interval": "200ms", "tenure.node": s.node})
-}
-
-// isBlank reports whether the data is missing, or is a copy of another node's. It goes by the node's name that receiveFrom stores: a copy
-// or a rewind brings the holder's name, and an empty primary_conninfo.
-func (s *server) isBlank() bool {
-	if _, err := s.control(); err != nil {
-		return errors.Is(err, errNoData)
-	}
-	text, _ := os.ReadFile(s.path("postgresql.auto.conf")) // It then shows nothing.
-	has := func(line string) bool { return strings.Contains("\n"+string(text), "\n"+line) }
-	return has("primary_conninfo=''") && has("tenure.node='") && !has(settings{"tenure.node": s.node}.assignments()[0])
 }

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
+	"math"
 	"net"
 	"net/url"
 	"slices"
@@ -47,12 +49,13 @@ func loginOf(u *url.URL, query url.Values) (login, error) {
 }
 
 func (l login) with(more settings) login {
-	l.keywords = maps.Clone(l.keywords)
-	maps.Copy(l.keywords, more)
+	l.keywords = l.keywords.with(more)
 	return l
 }
 
 func (l login) conninfo() string { return strings.Join(l.keywords.assignments(), " ") }
+
+const applicationName = "tenure hold"
 
 // config overrides whatever an administrator may have set for all roles, and that would stop our statements.
 func (l login) config() (*pgxpool.Config, error) {
@@ -64,7 +67,7 @@ func (l login) config() (*pgxpool.Config, error) {
 	c.Password = cmp.Or(l.password, c.Password)
 	c.DefaultQueryExecMode = pgx.QueryExecModeSimpleProtocol // A replication connection takes no other.
 	maps.Copy(c.RuntimeParams, settings{
-		"application_name": "tenure hold", "search_path": "pg_catalog", "client_encoding": "UTF8", "standard_conforming_strings": "on",
+		"application_name": applicationName, "search_path": "pg_catalog", "client_encoding": "UTF8", "standard_conforming_strings": "on",
 		"default_transaction_isolation": "read committed", "default_transaction_read_only": "off", "statement_timeout": "0", "idle_session_timeout": "0",
 	})
 	c.LookupFunc = func(_ context.Context, host string) ([]string, error) { return []string{host}, nil }
@@ -83,9 +86,18 @@ func (l login) pool() (*pgxpool.Pool, error) {
 	if err != nil {
 		return nil, err
 	}
+	forever := time.Duration(math.MaxInt64 / 2)
 	config.MaxConns = 3 // As many as PostgreSQL reserves for superusers.
 	// One that is left from before a restart is replaced, and fails no call.
 	config.ShouldPing = func(context.Context, pgxpool.ShouldPingParams) bool { return true }
+	config.MaxConnLifetime, config.MaxConnIdleTime = forever, forever
+	config.BeforeConnect = func(_ context.Context, c *pgx.ConnConfig) error { // The password in a passfile may have been changed.
+		fresh, err := l.config()
+		if err == nil {
+			c.Password = fresh.ConnConfig.Password
+		}
+		return err
+	}
 	return pgxpool.NewWithConfig(context.Background(), config)
 }
 
@@ -136,5 +148,13 @@ func sqlState(err error) string {
 
 // isAway reports whether an error is that of a server which is down, starting or stopping. The last two are of class 57.
 func isAway(err error) bool {
-	return err != nil && (sqlState(err) == "" || strings.HasPrefix(sqlState(err), "57"))
+	if sqlState(err) != "" {
+		return strings.HasPrefix(sqlState(err), "57")
+	}
+	_, unreachable := errors.AsType[*pgconn.ConnectError](err)
+	_, broken := errors.AsType[*net.OpError](err)
+	return unreachable || broken || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, errDown)
 }
+
+// isFull reports whether a login was refused because max_connections are all taken.
+func isFull(err error) bool { return sqlState(err) == "53300" }

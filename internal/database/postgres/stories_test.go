@@ -15,7 +15,6 @@ import (
 
 	"tenure/client"
 	"tenure/internal/database"
-	"tenure/verify/known"
 )
 
 const alone = "set synchronous_commit = local"
@@ -32,11 +31,10 @@ func TestAcceptanceADemotedPrimaryGivesItsFinalPositionAndFollowsWithNoRebuild(t
 	if final.Epoch != 1 || final.Offset <= before.Offset || b.position(true) != final {
 		t.Fatalf("a led at %v and stopped at %v, and b is at %v", before, final, b.position(true))
 	}
-	const checkpointSize = 120 // It may cross into another page, which has a header.
-	if early.Epoch != 1 || early.Offset > final.Offset || early.Offset+2*checkpointSize < final.Offset || early.Offset%8 != 1 {
-		t.Fatalf("its shutdown gave %v, which is not within the last record before %v", early, final)
+	if early != final {
+		t.Fatalf("its shutdown gave %v, and its WAL ends at %v", early, final)
 	}
-	if stored := must(b.Shard(b.ctx)); stored != "orders" {
+	if stored := must(b.Observe(b.ctx, twoOfThree)).Shard; stored != "orders" {
 		t.Errorf("b has the data of %q", stored)
 	}
 	a.crash()
@@ -258,25 +256,14 @@ func TestAcceptanceAStandbyThatMissesTwoFailoversUnderAnArchiveIsNotStranded(t *
 }
 
 // A server reads its settings a little before it writes its id to a file. This one is made to look as if it were in between.
-func TestAcceptanceAStandbyThatIsPointedJustAsItStartsFollows(t *testing.T) {
+func TestAcceptanceAStandbyThatIsSealedJustAsItStartsStopsReceiving(t *testing.T) {
 	a, b, _ := trio(t)
-	b.position(true)
-	a.await("not exists (select from pg_stat_replication where application_name = 'b')")
-	b.server.mu.Lock()
-	b.server.startCommand = ""
-	b.server.mu.Unlock()
 	b.run("mv", "data/postmaster.pid", ".")
-	followed := make(chan error, 1)
-	go func() { followed <- b.Follow(b.ctx, a.holder()) }()
-	b.check(until(b.ctx, func() (bool, error) {
-		b.server.mu.Lock() // It is held from the writing of the settings until the signal.
-		defer b.server.mu.Unlock()
-		text, err := os.ReadFile(b.server.path("postgresql.auto.conf"))
-		return strings.Contains(string(text), a.host), err
-	}))
+	b.check(b.server.beginSeal())
 	b.run("mv", "postmaster.pid", "data")
-	a.exec("insert into t values (1)") // Under tenure hold the checks write. Follow may be waiting to see some WAL.
-	b.check(<-followed)
+	b.check(b.server.awaitSeal(b.ctx, nil))
+	a.await("not exists (select from pg_stat_replication where application_name = 'b')")
+	b.check(b.follow(a))
 }
 
 // Such a standby takes no session until it has been sent more WAL.
@@ -301,8 +288,11 @@ func TestAcceptanceAnotherDatabaseIsNeitherFollowedNorCopied(t *testing.T) {
 	b.run("rm", "-r", "data")
 	b.initdb()
 	b.position(false)
-	if err := b.Follow(b.ctx, a.holder()); err == nil || errors.Is(err, database.ErrNeedsRebuild) || !strings.Contains(err.Error(), "another database") {
+	if err := b.Follow(b.ctx, a.holder()); !errors.Is(err, database.ErrForeign) || !strings.Contains(err.Error(), "another database") {
 		t.Errorf("following a stranger gave %v", err)
+	}
+	if _, err := b.PrepareRebuild(b.ctx, a.holder()); !errors.Is(err, database.ErrForeign) {
+		t.Errorf("the rebuild of a stranger gave %v", err)
 	}
 }
 
@@ -315,7 +305,7 @@ func TestAcceptanceADemotionEndsAFrozenPrimaryAndIsNotFooledByRenamedData(t *tes
 	a.run("mv", "renamed", "data")
 	a.exec("insert into t values (1)")
 	before := a.position(false)
-	pids := must(a.Processes(a.ctx))
+	pids := must(a.server.processes())
 	for _, pid := range pids {
 		_ = syscall.Kill(pid, syscall.SIGSTOP) // It may have ended.
 	}
@@ -350,14 +340,18 @@ func TestAcceptanceTheQuorumIsKeptInStep(t *testing.T) {
 
 	a.exec("alter system set synchronous_standby_names = ''", "select pg_reload_conf()")
 	a.await("current_setting('synchronous_standby_names') = ''")
-	if a.Check(a.ctx) == nil {
-		t.Error("a primary that waits for nobody passes the check")
-	}
+	b.position(true)
+	a.check(a.Check(a.ctx))
+	conn = a.connect()
+	go func() { written <- second(conn.Exec(a.ctx, "insert into t values (3)")) }()
+	a.await("exists (select from pg_stat_activity where wait_event = 'SyncRep')")
+	b.check(b.follow(a))
+	a.check(<-written)
 	for setting, value := range map[string]string{"synchronous_commit": "local", "fsync": "off"} {
 		c.exec("alter system set "+setting+" = "+value, "select pg_reload_conf()")
 		c.await("current_setting('" + setting + "') = '" + value + "'")
-		if err := c.Verify(c.ctx, twoOfThree); !errors.Is(err, database.ErrUnsuitable) || !strings.Contains(err.Error(), setting) {
-			t.Errorf("with %s = %s, Verify gave %v", setting, value, err)
+		if err := c.examine(); !errors.Is(err, database.ErrUnsuitable) || !strings.Contains(err.Error(), setting) {
+			t.Errorf("with %s = %s, the examination gave %v", setting, value, err)
 		}
 		c.exec("alter system reset "+setting, "select pg_reload_conf()")
 	}
@@ -377,7 +371,6 @@ func TestAcceptanceAPrimaryWhoseConnectionsAreAllTakenPassesItsCheck(t *testing.
 }
 
 func TestAcceptanceAStandbyIsReadThoughTheDeadPrimaryHadALock(t *testing.T) {
-	bug := known.Bug(t, "pg-locked-catalog")
 	a, b, _ := trio(t)
 	a.check(second(a.connect().Exec(a.ctx, "begin; lock tenure.epoch")))
 	a.exec("insert into t values (1)")
@@ -386,6 +379,6 @@ func TestAcceptanceAStandbyIsReadThoughTheDeadPrimaryHadALock(t *testing.T) {
 	ctx, cancel := context.WithTimeout(b.ctx, 3*time.Second)
 	defer cancel()
 	if _, err := b.Position(ctx, true); err != nil {
-		bug.Errorf("the standby gives no position: %v", err)
+		t.Errorf("the standby gives no position: %v", err)
 	}
 }

@@ -1,0 +1,149 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+
+	"tenure/internal/core/timing"
+	"tenure/internal/database"
+)
+
+// Promote waits for a standby to take the token, so that a proxy sends nobody to read rows that are on one disk alone. It does not wait
+// for long, since a standby that needs a rebuild gets none until then. Commits go on waiting, and Check finishes the work.
+func (d *driver) Promote(ctx context.Context, p database.Promotion) error {
+	d.quorum.Store(&p.Quorum)
+	d.demoted.Store(false)
+	if !d.server.isStandby() {
+		return errors.New("the server is not a standby")
+	}
+	if err := d.sealOwn(ctx); err != nil {
+		return err
+	}
+	if err := d.visit(ctx, p.Quorum, func(conn session, flaw error) error { return d.takeOver(ctx, conn, flaw, p) }); err != nil {
+		return err
+	}
+	if err := d.publish(ctx, p.Token); err != nil {
+		d.log.Warn("the table tenure.epoch does not show the token", "because", err)
+	}
+	awhile, cancel := context.WithTimeout(ctx, timing.ReplicaWait)
+	defer cancel()
+	err := until(awhile, func() (bool, error) {
+		d.changing.Lock()
+		defer d.changing.Unlock()
+		if err := d.setQuorum(awhile, p.Quorum); !errors.Is(err, errNoStandby) {
+			return true, err
+		}
+		return false, nil
+	})
+	if awhile.Err() != nil {
+		return ctx.Err()
+	}
+	return err
+}
+
+func (d *driver) takeOver(ctx context.Context, conn session, flaw error, p database.Promotion) error {
+	postmaster := d.server.postmaster()
+	if err := d.server.awaitSeal(ctx, conn); err != nil {
+		return err
+	}
+	seen, err := d.admit(ctx, conn, flaw, database.Act{Purpose: database.ToLead, Token: p.Token, Quorum: p.Quorum})
+	if err = cmp.Or(err, seen.checkWhole()); err != nil {
+		return err
+	}
+	if err := p.Admit(seen.Reach); err != nil {
+		return err
+	}
+	ours := signature{p.Token, d.node, d.shard}
+	if err := d.leaveRecovery(ctx, conn, postmaster, seen.extent, ours); err != nil {
+		d.server.killAll() // It would pass for a standby until the promotion took effect.
+		return err
+	}
+	d.reign.Store(&reign{p.Token, postmaster})
+	return errors.Join(os.RemoveAll(d.server.path(forkNote)), os.RemoveAll(d.server.path(adoption)), d.server.pin(), d.server.configure(uncovered))
+}
+
+// leaveRecovery returns once the server writes a timeline that has our signature, and begins no earlier than the WAL ended.
+func (d *driver) leaveRecovery(ctx context.Context, conn session, postmaster int, before extent, ours signature) error {
+	known, err := d.server.signOnward(before.timeline, ours.String())
+	if err != nil {
+		return err
+	}
+	if err := d.server.configure(settings{"tenure.node": d.node, "restore_command": probeOnly(ctx, conn, known)}); err != nil {
+		return err
+	}
+	if err := d.server.requestPromotion(ctx, conn, postmaster); err != nil {
+		return err
+	}
+	err = until(ctx, func() (bool, error) {
+		c, err := d.server.control()
+		if d.server.postmaster() != postmaster {
+			return false, errors.New("PostgreSQL has ended in its promotion, and its log says why")
+		} else if err != nil || c.State == inProduction {
+			return true, err
+		}
+		return false, d.server.unblock(ctx, conn)
+	})
+	if err != nil {
+		return err
+	}
+	after, err := d.server.extent(ctx)
+	if signer, own := after.history.lastSignature(); err == nil && (signer != ours || !own || after.history.began() < before.last.end) {
+		err = fmt.Errorf("PostgreSQL has begun timeline %d without its token, or before the end of its WAL", after.timeline)
+		return errors.Join(err, d.server.noteFork(err))
+	}
+	return err
+}
+
+// probeOnly returns the restore_command for a promotion. It lets the administrator's own fetch only the histories of timelines that are
+// unknown here, by which PostgreSQL finds a number that the archive lacks. The archive's copy of a known history has no signature.
+func probeOnly(ctx context.Context, conn session, known uint32) string {
+	var theirs string
+	if conn != nil {
+		_ = conn.QueryRow(ctx, "select setting from pg_file_settings where lower(name) = 'restore_command' and not starts_with(setting, $1) order by seqno desc limit 1",
+			covers["restore_command"]).Scan(&theirs) // As a rule there is none.
+	}
+	if theirs == "" || strings.Contains(theirs, "\n") {
+		return covers["restore_command"] + " exit 1"
+	}
+	return fmt.Sprintf(`%s case %%f in *.history) [ $((0x$(basename %%f .history))) -gt %d ] || exit 1;; *) exit 1;; esac; %s`, covers["restore_command"], known, theirs)
+}
+
+// requestPromotion does what pg_ctl promote does if there is no session. A server removes that request when it starts, and the caller
+// kills one that has started just before it was made.
+func (s *server) requestPromotion(ctx context.Context, conn session, postmaster int) error {
+	if conn != nil {
+		_, err := conn.Exec(ctx, "select pg_promote(wait => false)")
+		return err
+	}
+	if postmaster == 0 || s.postmaster() != postmaster {
+		return errDown
+	}
+	if err := os.WriteFile(s.path("promote"), nil, 0o600); err != nil {
+		return err
+	}
+	return syscall.Kill(postmaster, syscall.SIGUSR1)
+}
+
+// publish shows the token in a table, for applications and for the release before. No choice depends on it, so whatever an administrator
+// has attached to that table may fail this, and not the promotion.
+func (d *driver) publish(ctx context.Context, token uint64) error {
+	const shielded = "set local synchronous_commit = local; set local session_replication_role = replica; set local lock_timeout = '1s';"
+	const store = "delete from tenure.epoch; insert into tenure.epoch values ($1, $2)"
+	err := until(ctx, func() (bool, error) { // The postmaster hears of the promotion last.
+		_, err := d.pool.Exec(ctx, shielded+`create schema if not exists tenure;
+			create table if not exists tenure.epoch (token bigint not null, shard text not null) with (vacuum_truncate = off);`+store, token, d.shard)
+		if sqlState(err) == "57P03" || sqlState(err) == "25006" {
+			return false, nil
+		}
+		return true, err
+	})
+	if sqlState(err) == "55000" { // A publication has the table.
+		_, err = d.pool.Exec(ctx, shielded+"alter table tenure.epoch replica identity full;"+store, token, d.shard)
+	}
+	return err
+}

@@ -1,9 +1,14 @@
 package sidecar
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
+	"strings"
+
+	"tenure/internal/network/gate"
 )
 
 // serveHealth answers proxies and probes, with 200 only while the database has the role that they ask about.
@@ -15,20 +20,44 @@ func (s *sidecar) serveHealth() (enough func(), _ error) {
 	if err != nil {
 		return func() {}, fmt.Errorf("--health-listen: %w", err)
 	}
-	mux := http.NewServeMux()
-	for role, check := range map[string]func(*keeper) error{"primary": (*keeper).isPrimary, "replica": (*keeper).isReplica} {
-		mux.HandleFunc("/"+role+"/{shard...}", func(w http.ResponseWriter, r *http.Request) { // HAProxy's default method is OPTIONS.
+	server := s.healthServer()
+	go server.Serve(gate.New(listener))
+	return func() { server.Close() }, nil
+}
+
+// callerKey is that of the *gate.Conn in a request's context.
+type callerKey struct{}
+
+// healthServer has no ServeMux, which would redirect some paths. A proxy takes that for a pass. Any method will do, since HAProxy's default
+// is OPTIONS.
+func (s *sidecar) healthServer() *http.Server {
+	return &http.Server{
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			r.Context().Value(callerKey{}).(*gate.Conn).Spoke("")
 			w.Header().Set("Cache-Control", "no-store")
-			if k := s.keeperOf(r.PathValue("shard")); k == nil {
-				http.Error(w, "the node has no replica of that shard", http.StatusServiceUnavailable)
-			} else if err := check(k); err != nil {
+			role, shard, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
+			if err := s.hasRole(role, shard); err != nil {
 				http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			} else {
 				fmt.Fprintln(w, role)
 			}
-		})
+		}),
+		ConnContext:                  func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, callerKey{}, c) },
+		DisableGeneralOptionsHandler: true,
+		MaxHeaderBytes:               maxRecord,
+		ReadTimeout:                  callTime, WriteTimeout: longestCommit, IdleTimeout: longestCommit,
 	}
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: callTime, WriteTimeout: longestCommit, IdleTimeout: longestCommit}
-	go server.Serve(listener)
-	return func() { server.Close() }, nil
+}
+
+func (s *sidecar) hasRole(role, shard string) error {
+	switch k := s.keeperOf(shard); {
+	case role != "primary" && role != "replica", shard == "":
+		return errors.New("ask for /primary/SHARD or /replica/SHARD")
+	case k == nil:
+		return errors.New("the node has no replica of that shard")
+	case role == "primary":
+		return k.isPrimary()
+	default:
+		return k.isReplica()
+	}
 }

@@ -20,6 +20,7 @@ import (
 	"tenure/internal/core/backpressure"
 	"tenure/internal/network/certs"
 	"tenure/internal/network/frame"
+	"tenure/internal/network/gate"
 )
 
 const (
@@ -65,7 +66,7 @@ type Port struct {
 
 // New takes the listener over.
 func New(listener net.Listener, o Options) *Port {
-	p := &Port{options: o, listener: listener, links: map[Peer]*link{}, refusals: rate.Sometimes{Interval: probeEvery}}
+	p := &Port{options: o, listener: gate.New(listener), links: map[Peer]*link{}, refusals: rate.Sometimes{Interval: probeEvery}}
 	p.life, p.end = context.WithCancel(context.Background())
 	return p
 }
@@ -91,7 +92,7 @@ func (p *Port) accept() {
 			continue
 		}
 		go func() {
-			if err := p.answer(conn); err != nil && !errors.Is(err, io.EOF) {
+			if err := p.answer(conn.(*gate.Conn)); err != nil && !errors.Is(err, io.EOF) {
 				p.warn("refused a connection to the port for peers", "from", conn.RemoteAddr().String(), "error", err)
 			}
 		}()
@@ -105,7 +106,7 @@ func (p *Port) warn(message string, args ...any) {
 }
 
 // answer returns an error only for a caller that has never been answered. Any other will dial again if it needs to.
-func (p *Port) answer(socket net.Conn) error {
+func (p *Port) answer(socket *gate.Conn) error {
 	c, err := p.open(p.life, socket, tls.Server, "")
 	if err != nil {
 		return err
@@ -115,6 +116,7 @@ func (p *Port) answer(socket net.Conn) error {
 	if err != nil {
 		return err
 	}
+	socket.Spoke(c.other.Name)
 	for ; err == nil && p.life.Err() == nil; ask, err = c.read() {
 		var promise []byte
 		if len(ask) > 0 {

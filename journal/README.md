@@ -106,7 +106,7 @@ Older entries use older names: *desk* is now the dispatcher, *office* the leader
 | [one-contract](databases/one-contract.md) | a driver observes on the connection that acts, and one pure function judges | stands |  |
 | [mariadb](databases/mariadb.md) | MariaDB rolls back what no standby confirmed, and a commit that waits is ended by killing the server | stands |  |
 | [two-primaries-under-hold](databases/two-primaries-under-hold.md) | no release while a promotion may take effect | stands |  |
-| [one-hold-for-a-machine](databases/one-hold-for-a-machine.md) | one watchdog serves all of a node's leases, hooks queue, and a standby that has not led is left alone | stands |  |
+| [one-hold-for-a-machine](databases/one-hold-for-a-machine.md) | one watchdog serves all of a node's leases, hooks queue, and a standby that has not led is left alone | stands, but [standbys under hooks are watched again](bugs/hand-promotion-stays.md) |  |
 | [hold-follows](databases/hold-follows.md) | drivers run inside `hold`, a standby follows only a holder that was named since its last reading, and is unfit only when that loses nothing | stands |  |
 | [hold-tried](databases/hold-tried.md) | a driver owns its quorum, a demotion's own restart is not reported, and a driver's standby is looked at every 6 s | stands |  |
 | [strays](databases/strays.md) | a reign ends when an abandoned demotion stirs | stands | waiting for it to end, `285c75f` |

@@ -30,6 +30,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/cli/operator"
+	"tenure/internal/cli/sidecar"
 	"tenure/internal/network/certs"
 	"tenure/internal/server"
 )
@@ -86,8 +87,9 @@ type program struct {
 
 // The exit codes besides 0.
 const (
-	exitFailure = 1
-	exitUsage   = 2
+	exitFailure = iota + 1
+	exitUsage
+	exitTwin // After this a service manager must not try again.
 )
 
 // Main runs the program with the arguments after its name, and returns its exit code. If adjust is
@@ -145,6 +147,9 @@ func (p *program) run(ctx context.Context, args []string) int {
 		p.say("tenure: %s", explain(err))
 		if next := p.advice(err); next != "" {
 			p.say("%s", next)
+		}
+		if errors.Is(err, sidecar.ErrTwin) {
+			return exitTwin
 		}
 		return exitFailure
 	}

@@ -75,11 +75,9 @@ type holdCommand struct {
 	Check string `placeholder:"COMMAND" help:"Run twice a second while it leads, and must fail if it has become a follower. Three failures in a row give the shard up."`
 	// Monitor gains a failover that waits for no three checks: commits resumed 0.19 s after a postmaster was killed. Turn it on if a command
 	// can wait for the database's death. See journal/databases/postgres.md.
-	Monitor string `placeholder:"COMMAND" help:"Started once it leads, and ends when the database dies. That gives the shard up at once."`
-	Demote  string `placeholder:"COMMAND" help:"Succeeds once the database does not lead. It is run without the lease too, so it must leave a follower alone."`
-	// WatchStandbys gains the undoing of a standby's promotion by hand, for up to ten more hooks a second. It is off because a standby at
-	// rest should cost nothing. Turn it on if anything but hold can promote the database. See journal/databases/one-hold-for-a-machine.md.
-	WatchStandbys bool   `help:"Run --demote again and again on every standby, and not only on those that have led. That undoes a promotion by hand."`
+	Monitor       string `placeholder:"COMMAND" help:"Started once it leads, and ends when the database dies. That gives the shard up at once."`
+	Demote        string `placeholder:"COMMAND" help:"Succeeds once the database does not lead. It is run without the lease too, so it must leave a follower alone."`
+	WatchStandbys bool   `hidden:"" help:"Does nothing, since every standby is watched."`
 	Stop          string `placeholder:"COMMAND" help:"The same by force: if --demote fails or is late, or this process dies or freezes."`
 
 	// One of these two is required. No hook runs once hold and its watchdog have both died or frozen, so either the kernel kills the
@@ -229,7 +227,7 @@ func (c *holdCommand) Run(ctx context.Context, p *program) error {
 	}
 	p.reloadAtSIGHUP(ctx, host.Log, shards.reload)
 	o := sidecar.Options{
-		Host: host, Shards: shards.get, Changed: shards.changed, WatchStandbys: c.WatchStandbys,
+		Host: host, Shards: shards.get, Changed: shards.changed,
 		Hooks: c.hooks(), HealthAddress: c.HealthListen,
 		Open: func(shard sidecar.Shard, guard database.Guard) database.Database {
 			db, _ := c.open(shard, guard, host.Log) // It was tried when the shard was read.

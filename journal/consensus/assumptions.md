@@ -78,7 +78,7 @@ This is what follows from any of the five above, and bounds their harm.
 
 ## pg-resumed-memory-image
 
-This holds for any node, and the PostgreSQL example shows it.
+This holds for any node.
 
 - **Given** that the hypervisor shows the node no count of resumes. Where it does, the node [ends](../bugs/evidence-goes-unread.md).
 - **Honest.** A primary holds its lease, and answers a read without asking another machine.
@@ -86,7 +86,7 @@ This holds for any node, and the PostgreSQL example shows it.
 - **Alike,** since its memory and its clock are in the image.
 - **The way out** is a commit before each answer, which [was tried](../bugs/pg-resumed-memory-image.md#a-second-trial-against-the-stale-reads), and made reads 6 to 13 times slower.
 - **The harm** ends when its own clock ends the lease, or a standby contradicts it.
-- **Test.** `TestAcceptancePostgresAnswersNoStaleReadWhenItIsResumed` in `verify/e2e`.
+- **Test.** `TestAPrimaryWhoseMachineIsPausedDoesNotWakeBesideItsSuccessor` in `verify/e2e`, for [the known issue](../bugs/paused-machine-leads-again.md).
 
 ## An attempt to refute them
 

@@ -57,12 +57,12 @@ func TestShardsAreAddedAndRemovedAtSIGHUPWithoutDisturbingOthers(t *testing.T) {
 }
 
 // The leader's checks are the clock: a standby that was polled would be demoted as often.
-func TestAStandbyThatHasNotLedIsNeitherPolledNorStopped(t *testing.T) {
+func TestAStandbyThatHasNotLedIsOnlyDemotedAndNeverStopped(t *testing.T) {
 	p := newPair(t)
 	b := p.node("b", "--check", "echo >>checks", "--position", "echo 1")
 	b.prints("msg=leading")
 	_, pids := p.server()
-	a := p.node("a", pids+"; echo >>hooks", "--position", "echo >>hooks; echo 1", "--demote", "echo >>hooks; [ ! -e busy ]", "--stop", "touch stopped")
+	a := p.node("a", pids+"; echo >>hooks", "--position", "echo >>hooks; echo 1", "--demote", "echo >>demotions; [ ! -e busy ]", "--stop", "touch stopped")
 	a.prints("standing")
 	checks := func(more int) {
 		more += p.count("checks")
@@ -76,8 +76,9 @@ func TestAStandbyThatHasNotLedIsNeitherPolledNorStopped(t *testing.T) {
 	p.touch("busy")
 	terminated(p, b)
 	a.prints("declining.*the demote or stop hook is failing")
-	before = p.count("hooks")
-	eventually(t, "more tries", func() bool { return p.count("hooks") > before+12 })
+	tries := func() int { return p.count("hooks") + p.count("demotions") }
+	before = tries()
+	eventually(t, "more tries", func() bool { return tries() > before+12 })
 	check(t, os.Remove(p.path("busy")))
 	if a.prints("msg=leading"); p.has("stopped") {
 		t.Error("it was stopped")

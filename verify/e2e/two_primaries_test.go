@@ -585,15 +585,13 @@ func TestAWatchdogKillsWhatAPromotionHasLeftBeforeItsFirstStop(t *testing.T) {
 
 func TestHoldGoesOnDemotingThoughItsStopHookFails(t *testing.T) {
 	p := newPair(t)
-	a := p.node("a", "--demote", "[ ! -e restarting ] && ./db demote a", "--stop", "false")
-	a.prints("msg=leading")
-	p.successor()
-	moved(p, a)
-	p.comes("b.leads")
+	a := p.node("a", "--promote", "exit 255", "--promote-time=10m", "--demote", "[ ! -e restarting ] && ./db demote a",
+		"--stop", "[ ! -e restarting ] && [ ! -e a.leads ]")
+	a.prints("the promotion may yet take effect")
 	p.touch("restarting")
 	a.prints("the stop hook failed")
-	check(t, os.Remove(p.path("restarting")))
 	p.touch("a.leads")
+	check(t, os.Remove(p.path("restarting")))
 	p.goes("a.leads")
 }
 

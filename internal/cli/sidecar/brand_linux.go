@@ -16,6 +16,8 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"tenure/internal/process/procstat"
 )
 
 // A brand tells the processes of one promotion from all others, even when the promoter has died and the kernel has forgotten
@@ -123,7 +125,7 @@ func readLimit(pid int) (string, error) {
 // killAll returns once no process has the brand.
 func (b *brand) killAll() {
 	for !b.sweep(true) {
-		time.Sleep(killEvery)
+		time.Sleep(lookEvery)
 	}
 }
 
@@ -131,7 +133,7 @@ func (b *brand) killAll() {
 // never runs again.
 func (b *brand) doomAll() {
 	for !b.sweep(false) {
-		time.Sleep(killEvery)
+		time.Sleep(lookEvery)
 	}
 }
 
@@ -158,7 +160,7 @@ func (b *brand) sweep(untilDead bool) (clean bool) {
 				clean = false
 			default:
 				_ = syscall.Kill(p.PID, syscall.SIGKILL) // It may have ended.
-				clean = clean && (!untilDead || isDead(p.Stat()))
+				clean = clean && (!untilDead || !procstat.Runs(p.PID, 0))
 				quietListings = 0
 			}
 		}

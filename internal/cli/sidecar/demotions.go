@@ -31,12 +31,15 @@ type demotions struct {
 	// watchdogs has those strays that serve other databases too, each with a test of whether it still watches this one.
 	watchdogs map[int]func() bool
 
+	// database is never a stray, though a hook may have started it.
+	database *family
+
 	runs    map[process]uint64 // How much each of their processes had run when we last looked.
 	stirred client.Instant     // When that was last seen to change.
 }
 
 func newDemotions() *demotions {
-	return &demotions{failing: map[string]bool{}, strays: map[int]bool{}, watchdogs: map[int]func() bool{}}
+	return &demotions{failing: map[string]bool{}, strays: map[int]bool{}, watchdogs: map[int]func() bool{}, database: new(family)}
 }
 
 func (d *demotions) record(hook string, result error) {
@@ -67,7 +70,11 @@ func (d *demotions) look() (sessions []int, stirred client.Instant) {
 			delete(d.strays, session)
 		}
 	}
-	runs := survey(d.strays)
+	runs, err := survey(d.strays, d.database)
+	if err != nil { // They may all have stirred.
+		d.stirred = client.Now()
+		return slices.Sorted(maps.Keys(d.strays)), d.stirred
+	}
 	if len(runs) == 0 || !maps.Equal(runs, d.runs) {
 		d.stirred = client.Now()
 	}
@@ -129,6 +136,12 @@ func (d *demotions) addWatchdog(session int, watches func() bool) {
 	d.strays[session], d.watchdogs[session] = true, watches
 }
 
+func (d *demotions) addHook(session int, database *family) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.strays[session], d.database = true, database
+}
+
 // watchPosts returns the posts by which a watchdog shows that it watches a database. There are two, since it may watch for a reign and for
 // the one before at once.
 func watchPosts(pid int) []Role {
@@ -137,7 +150,7 @@ func watchPosts(pid int) []Role {
 
 func (db replica) takeWatchPost() (leave func()) {
 	for _, post := range watchPosts(os.Getpid()) {
-		if leave, taken := db.takePost(post, nil); taken {
+		if leave, taken := takePost(db.mark(post), nil); taken {
 			return leave
 		}
 	}
@@ -151,7 +164,7 @@ func (db replica) isWatchedBy(pid int) bool {
 // findStrayHooks also kills those that are late. A watchdog ends by itself, but a hook may have nobody left to do that.
 func (db replica) findStrayHooks() {
 	for _, shell := range processesMarked(db.mark(demoter)) {
-		db.demotions.addStrays(shell.session)
+		db.demotions.addHook(shell.session, &db.named.family)
 		time.AfterFunc(max(db.DemoteTime, db.StopTime), func() {
 			if slices.Contains(processesMarked(db.mark(demoter)), shell) {
 				db.demotions.abandon(shell.pid)

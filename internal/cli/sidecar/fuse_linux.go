@@ -3,9 +3,11 @@ package sidecar
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 
@@ -13,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tenure/client"
+	"tenure/internal/process/procstat"
 )
 
 // A fuse has the kernel kill the database when this process ends, and kill this process if it is late. So nothing
@@ -39,23 +42,32 @@ func newFuse() (*fuse, error) {
 	return f, nil
 }
 
-// set says which processes are to be killed, and when at the latest. A negative id is a process group's.
-func (f *fuse) set(pids []int, at client.Instant) error {
-	for _, pid := range pids {
-		if _, tied := f.pipes[pid]; tied {
+// set says which processes are to be killed, and when at the latest. A negative id is a process group's. The workers are tied only while the
+// ties take less than half of this process's files, so that they cannot keep it from watching another shard, or from running a hook.
+func (f *fuse) set(pids, workers []int, at client.Instant) error {
+	var files unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files) // It cannot fail.
+	wanted := map[int]bool{}
+	for i, pid := range slices.Concat(pids, workers) {
+		wanted[pid] = true
+		needed := i < len(pids)
+		if _, tied := f.pipes[pid]; tied || !needed && uint64(filesInTies.Load()) >= files.Cur/2 {
 			continue
 		}
-		if err := f.tie(pid); err != nil && !errors.Is(err, syscall.ESRCH) {
+		if err := f.tie(pid); err != nil && needed && !errors.Is(err, syscall.ESRCH) {
 			return fmt.Errorf("tie process %d to the watchdog: %w", pid, err)
 		}
 	}
 	for pid := range f.pipes {
-		if !slices.Contains(pids, pid) {
+		if !wanted[pid] {
 			f.untie(pid)
 		}
 	}
 	return f.setTimer(max(at, 1))
 }
+
+// filesInTies counts those of all fuses.
+var filesInTies atomic.Int64
 
 // blow kills the processes now.
 func (f *fuse) blow() {
@@ -95,6 +107,8 @@ func (f *fuse) tie(pid int) error {
 		return err
 	}
 	f.pipes[pid] = ends
+	filesInTies.Add(int64(len(ends)))
+	_, _ = unix.FcntlInt(uintptr(ends[0]), unix.F_SETPIPE_SZ, 1) // The least will do. A user's pipes share a quota, and the database is that user too.
 	return signalAtClose(ends, pid, syscall.SIGKILL)
 }
 
@@ -157,12 +171,13 @@ func silence(ends [2]int) {
 func (f *fuse) close(pid int) {
 	for _, end := range f.pipes[pid] {
 		unix.Close(end)
+		filesInTies.Add(-1)
 	}
 	delete(f.pipes, pid)
 }
 
 // checkKillable fails if the kernel would not deliver a pipe's signal to the process. The kernel itself would drop the signal and report
-// nothing. For a process that has ended it returns ESRCH.
+// nothing. For a process that has ended it returns procstat.ErrEnded.
 func checkKillable(pid int) error {
 	if self, err := procfs.Self(); err != nil || self.PID != os.Getpid() {
 		return errors.New("/proc is not that of tenure hold's PID namespace, so no process can be looked at: mount one that is")
@@ -170,10 +185,8 @@ func checkKillable(pid int) error {
 	stat, status, err := inspect(pid)
 	const kernelThread = 0x200000 // PF_KTHREAD.
 	switch {
-	case err != nil && syscall.Kill(pid, 0) != syscall.ESRCH:
-		return fmt.Errorf("look at process %d: %w", pid, err)
-	case isDead(stat, err):
-		return syscall.ESRCH
+	case err != nil:
+		return err
 	case status.TGID != pid:
 		return fmt.Errorf("%d is the id of a thread, and not of a process", pid)
 	case stat.Flags&kernelThread != 0:
@@ -187,14 +200,13 @@ func checkKillable(pid int) error {
 }
 
 func inspect(pid int) (stat procfs.ProcStat, status procfs.ProcStatus, err error) {
-	p, err := procfs.NewProc(pid)
-	if err != nil {
-		return stat, status, err
+	p, unseen := procfs.NewProc(pid)
+	if unseen == nil {
+		status, unseen = p.NewStatus()
 	}
-	if stat, err = p.Stat(); err != nil {
-		return stat, status, err
+	if stat, err = procstat.Read(pid); err == nil && unseen != nil {
+		err = fmt.Errorf("look at process %d: %v", pid, unseen) // It is not wrapped, so that it cannot match procstat.ErrEnded.
 	}
-	status, err = p.NewStatus()
 	return stat, status, err
 }
 
@@ -203,7 +215,10 @@ func inspect(pid int) (stat procfs.ProcStat, status procfs.ProcStatus, err error
 func checkOwner(pid int, status procfs.ProcStatus) error {
 	const realID, savedID = 0, 2
 	us := uint64(os.Geteuid())
-	users, _ := os.ReadFile("/proc/self/uid_map") // A kernel without user namespaces has none.
+	users, err := os.ReadFile("/proc/self/uid_map")
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // A kernel without user namespaces has none.
+		return err
+	}
 	root := us == 0 && (len(users) == 0 || slices.Equal(strings.Fields(string(users)), []string{"0", "0", "4294967295"}))
 	if !root && us != status.UIDs[realID] && us != status.UIDs[savedID] {
 		return fmt.Errorf("the kernel would not kill process %d for us: run tenure hold as its user, %d, or as the machine's root", pid, status.UIDs[realID])

@@ -21,15 +21,15 @@
 //     a demotion that began later than that (promotion.go, brand_linux.go, and keeper.doubtUntil).
 //   - A node that is cut off cannot keep its lease, so it records each promotion in Tenure beforehand, and the next
 //     holder waits out one that was not seen to its end (intent.go).
-//   - A database that has led is demoted again and again without the lease, in case something that we cannot see
-//     has promoted it. Any other is demoted at the start, and whenever it is read (keeper.keepWatch).
+//   - A database under hooks is demoted again and again without the lease, in case something that we cannot see
+//     has promoted it. A driver's is demoted at the start, and then observed (keeper.keepWatch).
 //   - A promotion proves nothing once an abandoned demotion has run, so that ends the reign. While one is at work, or
 //     the hooks fail, the node declines the shard and gives back a lease that comes all the same (demotions.go).
 //   - No hook's fate depends on the log (output.go).
 //
 // If we are killed, the watchdog renews the lease until the second rule lets it release. If we and the
 // watchdog are both frozen or killed, nothing is left to run a hook. The kernel then kills the processes that the Pids hook
-// has named (fuse_linux.go), so nothing is promoted until it has named some (pids.go). A database without that hook must check tokens itself.
+// has named, and their descendants (fuse_linux.go, family.go), so nothing is promoted until it has named some (pids.go). A database without that hook must check tokens itself.
 //
 // A driver needs less of this. It starts no process that could outlast it, and its Stop is to kill the database, which is final.
 //
@@ -153,6 +153,4 @@ type Options struct {
 	Open func(Shard, database.Guard) database.Database
 	// HealthAddress, if it is set, is where proxies ask which databases lead.
 	HealthAddress string
-	// WatchStandbys has even a database that has not led demoted from time to time.
-	WatchStandbys bool
 }

@@ -113,6 +113,9 @@ func (h hooks) runMarked(ctx context.Context, name, hook string, env ...string) 
 	return h.db.run(ctx, name, cmd, h.place, h.db.demotions.abandon)
 }
 
+// pipeSize is what a pipe holds on Linux, and so the ids of 8,000 processes.
+const pipeSize = 16 * maxRecord
+
 // output returns what a hook has printed by the time that it ends, which must fit in a pipe. It does not wait for the pipe to close, since
 // a process that the hook has left may hold it open. Nor does it set a deadline for that, which would also pass if we ourselves were
 // frozen.
@@ -132,7 +135,7 @@ func (h hooks) output(ctx context.Context, name, hook string, env ...string) (st
 	if err != nil {
 		return "", err
 	}
-	printed, n := make([]byte, maxRecord), 0
+	printed, n := make([]byte, pipeSize), 0
 	err = pipe.Control(func(fd uintptr) { n, _ = syscall.Read(int(fd), printed) }) // It does not block, and fails if there is nothing.
 	if n == len(printed) {
 		return "", fmt.Errorf("it has printed %d bytes or more", n)

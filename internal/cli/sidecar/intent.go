@@ -35,6 +35,8 @@ type intents struct {
 	// ours is the intent that the keeper has taken on. The promotion that it warns of is over, is the keeper's present one, or is covered
 	// by keeper.doubtUntil.
 	ours uint64
+	// heeded means that a reign has read the shard's intent, so that any which is there now is accounted for.
+	heeded bool
 	// theirs is another node's intent, which is being waited out. A lease that lapses and resumes does not begin the wait again.
 	theirs      uint64
 	theirsUntil client.Instant
@@ -75,7 +77,7 @@ func (k *keeper) heedIntent(ctx context.Context, db replica, lease *client.Lease
 	})
 	switch {
 	case errors.Is(err, client.ErrNotFound):
-		k.intents.ours = 0
+		k.intents.ours, k.intents.heeded = 0, true
 		return nil
 	case err != nil:
 		return err
@@ -88,7 +90,7 @@ func (k *keeper) heedIntent(ctx context.Context, db replica, lease *client.Lease
 	}
 	if found.Database == db.identity() { // An earlier hold began it. It does no harm for as long as we keep the lease.
 		k.doubt(client.Now().Add(found.Within))
-		k.intents.ours = item.Revision
+		k.intents.ours, k.intents.heeded = item.Revision, true
 		return nil
 	}
 	if item.Revision != k.intents.theirs {
@@ -99,8 +101,66 @@ func (k *keeper) heedIntent(ctx context.Context, db replica, lease *client.Lease
 	if err := k.waitOut(ctx, lease, k.intents.theirsUntil); err != nil {
 		return err
 	}
-	k.intents.ours = item.Revision
+	k.intents.ours, k.intents.heeded = item.Revision, true
 	return nil
+}
+
+// A past is what an earlier `tenure hold` may have left undone. Whoever waits out its intent counts on this node to go on demoting the
+// database, even if that hold has been killed with its watchdog.
+type past struct {
+	// Until the intent has been read, a promotion may take effect at any time before unknownUntil.
+	read         event
+	unknownUntil client.Instant
+	// doubtUntil is set before read is closed, if the intent is this node's. It is zero again once the keeper has taken the doubt on.
+	doubtUntil client.Instant
+}
+
+// isPending reports whether the database is to be demoted as often as in a doubt, since there may be one.
+func (p *past) isPending() bool {
+	if p.read.happened() {
+		return p.doubtUntil != 0
+	}
+	return client.Now() < p.unknownUntil
+}
+
+// lookBack begins to read the shard's intent. The node's name is enough to claim it, since a container that is started again is not the
+// same machine, and to demote a standby does no harm.
+func (k *keeper) lookBack() *past {
+	p := &past{read: make(event), unknownUntil: client.Now().Add(k.db.PromoteTime)}
+	if k.db.Driven { // It writes none.
+		close(p.read)
+		return p
+	}
+	go func() {
+		select {
+		case <-k.joined:
+		case <-k.life.Done():
+			return
+		}
+		defer k.stirred.Ring()
+		for ; k.life.Err() == nil; _ = pause(k.life, checkEvery) {
+			item, err := k.node.Get(k.life, k.db.Shard, pb.IntentKey)
+			if found := new(intent); err == nil && json.Unmarshal(item.Value, found) == nil && found.Node == k.db.Node {
+				p.doubtUntil = client.Now().Add(found.Within)
+			}
+			if err == nil || errors.Is(err, client.ErrNotFound) {
+				close(p.read)
+				return
+			}
+		}
+	}()
+	return p
+}
+
+// inherit takes on the doubt that lookBack has found. It is called with the turn.
+func (k *keeper) inherit(p *past) {
+	if p.read.happened() && p.doubtUntil != 0 {
+		if !k.intents.heeded {
+			k.db.log().Warn("a promotion that an earlier tenure hold has begun may yet take effect", "for", max(0, p.doubtUntil.Sub(client.Now())))
+			k.doubt(p.doubtUntil)
+		}
+		p.doubtUntil = 0
+	}
 }
 
 // undoTime is the longest that it can take to undo a late promotion: the time until the next keepDown has ended.

@@ -49,9 +49,7 @@ type keeper struct {
 	turn chan struct{}
 	// A send on hurry makes a demotion that has the turn begin at once, if it is waiting in the queue of hooks.
 	hurry chan struct{}
-	// promotedAt is the client.Instant of the last moment at which the database may have been promoted or have led, or zero if it has not.
-	promotedAt atomic.Int64
-	// demotedAt is when the last demotion ended. It is guarded by the turn.
+	// demotedAt is when the last demotion ended, but for those of a standby at rest, which must not spare a winner its trial. It is guarded by the turn.
 	demotedAt client.Instant
 	// doubtUntil is the client.Instant when the promotions that we have lost sight of can no longer take effect. It is zero once the
 	// database has been demoted after that, and only then may a lease be released. It is written only with the turn.
@@ -92,29 +90,36 @@ func (k *keeper) takeTurnUnless(ended <-chan struct{}) bool {
 
 func (k *keeper) doubt(until client.Instant) {
 	k.doubtUntil.Store(max(k.doubtUntil.Load(), int64(until)))
+	k.db.named.allowRestarts()(until)
+	k.stirred.Ring()
 }
 
 // keepWatch keeps the database demoted while it has no lease. It calls started when the node need wait no longer to register, and
 // returns once the keeper's life has ended, the database does not lead, and nothing that we began can make it.
 func (k *keeper) keepWatch(started func()) {
-	leavePost := k.takePost(k.life)
+	leavePost := func() {}
 	defer func() { leavePost() }()
+	isAlone := func() bool {
+		if !k.alone.Load() {
+			leavePost = k.takePost()
+		}
+		return k.alone.Load()
+	}
 	defer k.db.demotions.look() // Which clears away what is left of strays that have ended.
 	// If hold is started twice, the second must not demote the first one's primary. So it waits until the first has gone from this machine,
 	// or until the cluster has given us the node's name, which it does only once the first is silent.
-	for !k.alone.Load() && !k.joined.happened() {
+	for !(isAlone() && k.isFirst()) && !k.joined.happened() {
 		if started(); pause(k.life, retryEvery) != nil {
 			return
 		}
-		leavePost = k.takePost(k.life)
 	}
+	past := k.lookBack()
 	k.demoteFirst(started)
-	for k.awaitWork() {
+	for k.awaitWork(past) {
 		k.takeTurn()
-		if !k.alone.Load() {
-			leavePost = k.takePost(k.life)
-		}
+		isAlone()
 		if k.life.Err() == nil { // Once our life has ended, the database may belong to a later keeper.
+			k.inherit(past)
 			k.keepDown()
 		}
 		k.db.demotions.look()
@@ -122,6 +127,7 @@ func (k *keeper) keepWatch(started func()) {
 	}
 	k.takeTurn()
 	defer k.endTurn()
+	k.inherit(past)
 	k.resolveDoubt(func() bool { return true })
 }
 
@@ -130,9 +136,10 @@ func (k *keeper) keepWatch(started func()) {
 func (k *keeper) demoteFirst(tried func()) {
 	k.takeTurn()
 	defer k.endTurn()
-	db := k.db.queueingUntil(k.hurry)
+	db, began := k.db.queueingUntil(k.hurry), ticksNow()
 	deadline := sync.OnceValue(func() client.Instant { return client.Now().Add(max(db.DemoteTime, db.CheckTime)) })
 	left := func() time.Duration { return deadline().Sub(client.Now()) }
+	patience := func() time.Duration { return max(left(), db.DemoteTime) }
 	err := db.tryDemote(left)
 	k.examineFirst()
 	tried() // If it has failed, this shard is declined, and the others need not wait.
@@ -141,26 +148,36 @@ func (k *keeper) demoteFirst(tried func()) {
 		db.log().Warn("the shard is declined until the database can be demoted", "error", err)
 		return
 	}
-	for err != nil && pause(k.life, checkEvery) == nil && left() > 0 {
-		err = db.tryDemote(left)
-	}
-	if err != nil {
-		db.log().Warn("stopping the database: it was not demoted, and may have been left leading", "error", err)
-		db.stop()
+	for ; err != nil; err = db.tryDemote(patience) {
+		time.Sleep(checkEvery)
+		switch {
+		case k.life.Err() != nil && k.running.Err() == nil: // The shard has been taken away, and its database is somebody else's.
+			return
+		case left() > 0:
+		case db.Pids != "" && db.findPids(k.running) == nil && db.named.oldest().began > began: // No database starts as a primary.
+			return
+		default:
+			db.log().Warn("stopping the database: it was not demoted, and may have been left leading", "error", err)
+			if err = db.attempt("stop", max(db.StopTime, db.CheckTime), db.force); err == nil || k.life.Err() != nil {
+				return
+			}
+			db.log().Error("the stop hook failed, and the database may still be leading", "error", err)
+			db.demotions.record("stop", nil) // Once the demote hook works, nothing would run it again.
+		}
 	}
 }
 
-// awaitWork returns when the next demotion is due, or false if the keeper's life has ended. A standby that has not led,
-// and has nothing wrong with it, is left alone.
-func (k *keeper) awaitWork() bool {
-	for !k.options.WatchStandbys && k.promotedAt.Load() == 0 && k.alone.Load() && k.db.demotions.isCalm() {
+// awaitWork returns when the next demotion is due, or false if the keeper's life has ended. Only the demote hook can find out that something
+// has promoted a standby. A driver's standby is observed, and so is left alone while nothing is wrong with it.
+func (k *keeper) awaitWork(past *past) bool {
+	for k.db.Driven && k.alone.Load() && k.db.demotions.isCalm() {
 		select {
 		case <-k.stirred:
 		case <-k.life.Done():
 			return false
 		}
 	}
-	if k.inDoubt() || !k.alone.Load() {
+	if k.inDoubt() || !k.alone.Load() || past.isPending() {
 		return pause(k.life, checkEvery) == nil
 	}
 	return k.awaitRound(k.stirred)
@@ -177,24 +194,25 @@ func (k *keeper) awaitRound(hurry <-chan struct{}) bool {
 	return k.life.Err() == nil
 }
 
-// takePost announces that this keeper looks after the database. A dead keeper's watchdog can then hand its doubt over to us. We accept that
-// only until ctx ends, so that keepWatch still resolves it in its last turn.
-func (k *keeper) takePost(ctx context.Context) (leave func()) {
-	leave, taken := k.db.takePost(keeping, func(until client.Instant) bool {
-		k.takeTurn()
-		defer k.endTurn()
-		if ctx.Err() != nil {
-			return false
-		}
-		k.doubt(until)
-		k.notePromotion()
-		return true
-	})
+// takePost announces that this keeper looks after the database, so that a dead keeper's watchdog can hand its doubt over.
+func (k *keeper) takePost() (leave func()) {
+	leave, taken := takePost(k.db.mark(keeping), k.acceptDoubt)
 	if taken {
 		k.db.findStrays()
 		k.alone.Store(true)
 	}
 	return leave
+}
+
+// acceptDoubt refuses once the keeper's life has ended, so that keepWatch still resolves every doubt in its last turn.
+func (k *keeper) acceptDoubt(until client.Instant) bool {
+	k.takeTurn()
+	defer k.endTurn()
+	if k.life.Err() != nil {
+		return false
+	}
+	k.doubt(until)
+	return true
 }
 
 // resolveDoubt waits out the promotions that we have lost sight of, for as long as it can wait.
@@ -207,28 +225,16 @@ func (k *keeper) resolveDoubt(canWait func() bool) {
 	}
 }
 
-// notePromotion has the database demoted from time to time from now on, in case something that we cannot see promotes it.
-func (k *keeper) notePromotion() {
-	if k.db.Driven { // Its promotions are never out of sight.
-		return
-	}
-	k.promotedAt.Store(int64(client.Now()))
-	k.stirred.Ring()
-}
-
-// keepDown demotes a database that has no lease. If that fails, it stops the database only if a promotion may lately have taken effect.
-// Otherwise the database is just a standby in trouble, and the node declines the shard.
+// keepDown demotes a database that has no lease. If that fails, it stops the database only while a promotion is in doubt. Otherwise the
+// database is just a standby in trouble, and the node declines the shard.
 func (k *keeper) keepDown() {
-	began, promotedAt := client.Now(), client.Instant(k.promotedAt.Load())
-	switch {
-	case k.inDoubt():
+	began := client.Now()
+	if k.inDoubt() {
 		k.db.keepDown()
-	case promotedAt != 0 && began < promotedAt.Add(k.db.PromoteTime):
-		k.db.queueingUntil(k.hurry).keepDown()
-	default:
-		k.tryDemoteAfter(0)
+		k.demotedAt = client.Now()
+	} else {
+		k.tryDemote()
 	}
-	k.demotedAt = client.Now()
 	if began >= client.Instant(k.doubtUntil.Load()) {
 		k.doubtUntil.Store(0)
 		k.dismissRearguard()
@@ -237,7 +243,14 @@ func (k *keeper) keepDown() {
 
 // tryDemoteAfter finds out whether the demote hook works, unless it has been run within that time. It is called with the turn.
 func (k *keeper) tryDemoteAfter(rest time.Duration) {
-	if client.Now().Sub(k.demotedAt) < rest || k.life.Err() != nil {
+	if client.Now().Sub(k.demotedAt) >= rest {
+		k.tryDemote()
+		k.demotedAt = client.Now()
+	}
+}
+
+func (k *keeper) tryDemote() {
+	if k.life.Err() != nil {
 		return
 	}
 	worked := !k.db.demotions.isFailing()
@@ -245,7 +258,6 @@ func (k *keeper) tryDemoteAfter(rest time.Duration) {
 		k.db.log().Warn("the demote hook failed, so the shard is declined until it works", "error", err)
 		k.stirred.Ring()
 	}
-	k.demotedAt = client.Now()
 }
 
 func (k *keeper) dismissRearguard() {

@@ -11,13 +11,12 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
-	"syscall"
 
+	"tenure/client"
+	"tenure/internal/core/mono"
 	"tenure/internal/database"
+	"tenure/internal/process/procstat"
 )
-
-// Each process takes two of the watchdog's descriptors.
-const maxPids = 128
 
 var errNoProcess = errors.New("none of the processes that it names is running; start the database, and give their ids as tenure hold sees them")
 
@@ -40,7 +39,7 @@ func (db replica) pids(ctx context.Context) (pids []int, err error) {
 
 // sift finds the database's processes in what the pids hook has printed.
 func (db replica) sift(printed string) ([]int, error) {
-	named := slices.DeleteFunc(strings.Fields(printed), db.isBystander)
+	named := slices.DeleteFunc(db.named.family.withoutWorkers(strings.Fields(printed)), db.isBystander)
 	if len(named) == 0 && strings.TrimSpace(printed) != "" {
 		_, unkillable := parsePids(printed)
 		return nil, errors.Join(errOnlyBystanders, unkillable)
@@ -50,10 +49,27 @@ func (db replica) sift(printed string) ([]int, error) {
 		return nil, fmt.Errorf("it names process %s, which has started tenure hold and so is never killed; name only the database, as pgrep -x does, "+
 			"or if that is the database, start tenure hold from another process", named[i])
 	}
-	if err == nil {
+	if err = cmp.Or(err, checkWrapped(pids)); err == nil {
 		return db.running(pids)
 	}
 	return nil, err
+}
+
+// checkWrapped fails if the processes are only wrappers, such as shells, around one that a fuse could not kill. That would be the database.
+func checkWrapped(pids []int) error {
+	var wrapped []int
+	for _, pid := range pids {
+		if program := programOf(strconv.Itoa(pid)); !wrappers.MatchString(program) && !shells.MatchString(program) {
+			return nil
+		}
+		wrapped = append(wrapped, listChildren(pid, false)...)
+	}
+	if wrapped, err := running(wrapped); err == nil {
+		return checkWrapped(wrapped)
+	} else if !errors.Is(err, errNoProcess) {
+		return fmt.Errorf("it names only a wrapper of the database: %w", err)
+	}
+	return nil
 }
 
 // running is the function of that name, but it also fails if every live process has the pids hook's text in its command line. A search such
@@ -67,76 +83,116 @@ func (db replica) running(pids []int) ([]int, error) {
 	return alive, err
 }
 
-// named has the processes that the pids hook last named, oldest first.
-type named struct{ all atomic.Pointer[[]instance] }
+// named has the processes that the pids hook last named, oldest first, and their family.
+type named struct {
+	all    atomic.Pointer[[]instance]
+	family family
+	// seenAt is a client.Instant at which one of them ran. Until restartsUntil a promotion may put another process in their place, as a primary.
+	seenAt, restartsUntil atomic.Int64
+}
 
-// set replaces the named processes with those that have the ids, together with the instances in all.
-func (n *named) set(pids []int, all ...instance) {
+// set replaces the named processes, unless they have those ids already.
+func (n *named) set(pids []int) {
+	if !slices.Equal(pids, n.get()) {
+		all, _ := instancesOf(pids) // One that cannot be looked at is still killed by its id.
+		n.store(all)
+	}
+}
+
+func (n *named) store(all []instance) {
+	n.family.name(all)
+	n.family.refresh(false)
+	n.all.Store(&all)
+}
+
+// instancesOf returns the oldest first. One that has ended comes last, and never runs.
+func instancesOf(pids []int) (all []instance, unseen error) {
 	for _, pid := range pids {
-		all = append(all, cmp.Or(instanceOf(pid), instance{pid: pid, began: math.MaxUint64})) // One that has ended comes last, and never runs.
+		stat, err := procstat.Read(pid)
+		i := instance{pid, stat.Starttime}
+		if errors.Is(err, procstat.ErrEnded) {
+			i.began = math.MaxUint64
+		} else {
+			unseen = cmp.Or(unseen, err)
+		}
+		all = append(all, i)
 	}
 	slices.SortFunc(all, func(a, b instance) int { return cmp.Or(cmp.Compare(a.began, b.began), cmp.Compare(a.pid, b.pid)) })
-	n.all.Store(&all)
+	return all, unseen
+}
+
+// instanceOf returns the zero instance only if the process is shown to have ended. If it cannot be looked at, it is known by its id alone.
+func instanceOf(pid int) instance {
+	stat, err := procstat.Read(pid)
+	if errors.Is(err, procstat.ErrEnded) {
+		return instance{}
+	}
+	return instance{pid, stat.Starttime}
+}
+
+// areFinal reports whether they were seen after the last promotion could restart the database. Otherwise their end proves nothing.
+func (n *named) areFinal() bool { return n.seenAt.Load() >= n.restartsUntil.Load() }
+
+// allowRestarts is called when a promotion begins. The function that it returns says when that can no longer take effect.
+func (n *named) allowRestarts() (until func(client.Instant)) {
+	before := n.restartsUntil.Swap(int64(mono.Never))
+	return func(at client.Instant) { n.restartsUntil.Store(max(before, int64(at))) }
 }
 
 func (n *named) instances() []instance { return *cmp.Or(n.all.Load(), new([]instance)) }
 
 // get returns their ids, in order.
-func (n *named) get() (pids []int) {
-	for _, i := range n.instances() {
-		pids = append(pids, i.pid)
-	}
-	slices.Sort(pids)
-	return pids
-}
+func (n *named) get() []int { return idsOf(n.instances()) }
 
 // oldest returns the oldest of the named processes, which may have ended since.
 func (n *named) oldest() instance { return cmp.Or(n.instances()...) }
 
-// kill returns nil once they have all ended.
-func (n *named) kill(ctx context.Context) error {
-	all := n.instances()
-	if len(all) == 0 {
+// A bereaved driver finds the processes that a server has left behind, even those that were born just before its death.
+type bereaved interface{ Orphans() ([]int, error) }
+
+// kill returns nil once every process of a driver's database has ended.
+func (db replica) kill(ctx context.Context) error {
+	if len(db.named.instances()) == 0 {
 		return errNamesNone
 	}
-	for _, i := range all {
-		if i.runs() {
-			_ = syscall.Kill(i.pid, syscall.SIGKILL) // It may have just ended.
+	for all := db.named.family.halt(); ; {
+		for _, i := range doom(all) {
+			i.awaitEnd(ctx)
 		}
+		driver, ok := db.driver.(bereaved)
+		if !ok || ctx.Err() != nil {
+			return ctx.Err()
+		}
+		orphans, err := driver.Orphans()
+		if err != nil || len(orphans) == 0 {
+			return err
+		}
+		all, _ = instancesOf(orphans) // One that cannot be looked at is still killed by its id.
 	}
-	for _, i := range all {
-		i.awaitEnd(ctx)
-	}
-	return ctx.Err()
 }
 
 // findPids runs the pids hook, if there is one. If that fails, the database could not be killed, and the last answer stands.
-func (db replica) findPids(ctx context.Context) error { return db.updatePids(ctx, nil) }
+func (db replica) findPids(ctx context.Context) error {
+	began := client.Now()
+	pids, err := db.pids(ctx)
+	if err == nil && db.Driven {
+		pids, err = running(pids)
+	}
+	all, unseen := instancesOf(pids)
+	if err = cmp.Or(err, unseen); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	db.named.store(all)
+	db.named.seenAt.Store(int64(began))
+	return nil
+}
 
-// refreshPids is findPids for a database that leads. A driver's is monitored, so only its new workers need be looked at.
+// refreshPids is findPids for a database that leads. A driver's is monitored, so only its new workers need be looked for.
 func (db replica) refreshPids(ctx context.Context) error {
 	if !db.Driven {
 		return db.findPids(ctx)
 	}
-	if known := db.named.instances(); len(known) > 1 {
-		return db.updatePids(ctx, known)
-	}
-	return nil
-}
-
-func (db replica) updatePids(ctx context.Context, known []instance) error {
-	pids, err := db.pids(ctx)
-	known = slices.DeleteFunc(slices.Clone(known), func(i instance) bool { return !slices.Contains(pids, i.pid) })
-	if err == nil && db.Driven {
-		pids = slices.DeleteFunc(pids, func(pid int) bool { return slices.ContainsFunc(known, func(i instance) bool { return i.pid == pid }) })
-		if pids, err = running(pids); errors.Is(err, errNoProcess) && len(known) > 0 {
-			err = nil
-		}
-	}
-	if err != nil {
-		return cmp.Or(context.Cause(ctx), err)
-	}
-	db.named.set(pids, known...)
+	db.named.family.refresh(false)
 	return nil
 }
 
@@ -154,15 +210,21 @@ func (db replica) keepFindingPids(ctx context.Context) (enough func()) {
 	return repeat(ctx, checkEvery, func(ctx context.Context) { _ = db.findPids(ctx) }) // It may be between two runs.
 }
 
-// isGone reports whether the database has no process left, and so cannot lead. The processes that were last named must have ended, and the
-// pids hook must find no others. The hook may also fail, as when the pid file has gone with its volume. But if it has never named a
-// process, that proves nothing.
+// isGone reports whether the database has no process left, and so cannot lead. The processes that were last named must be those that the
+// promotion has left, they and their descendants must have ended, and the pids hook must find no others. The hook may also fail, as when
+// the pid file has gone with its volume, since a database that has been started again is no primary.
 func (db replica) isGone() bool {
-	last := db.named.get()
-	if _, err := running(last); db.Driven || len(last) == 0 || !errors.Is(err, errNoProcess) {
+	if db.Driven || len(db.named.instances()) == 0 {
 		return false
 	}
 	db.queue = nil // A lease may be running out.
+	if !db.named.areFinal() {
+		_ = db.findPids(context.Background()) // If it names one, that still runs. If not, nothing is known.
+		return false
+	}
+	if db.named.family.refresh(false); slices.ContainsFunc(db.named.family.all(), instance.runs) {
+		return false
+	}
 	err := db.findPids(context.Background())
 	var exit *exec.ExitError
 	failed := errors.As(err, &exit) && exit.Exited()
@@ -173,9 +235,6 @@ func parsePids(printed string) (pids []int, err error) {
 	words := strings.Fields(printed)
 	if len(words) == 0 {
 		return nil, errNamesNone
-	}
-	if len(words) > maxPids {
-		return nil, fmt.Errorf("it must name from 1 to %d processes, and names %d", maxPids, len(words))
 	}
 	for _, word := range words {
 		pid, err := strconv.ParseInt(word, 10, 32)
@@ -192,7 +251,7 @@ func running(pids []int) (alive []int, _ error) {
 	for _, pid := range pids {
 		if err := checkKillable(pid); err == nil {
 			alive = append(alive, pid)
-		} else if !errors.Is(err, syscall.ESRCH) { // One of several may have just ended.
+		} else if !errors.Is(err, procstat.ErrEnded) { // One of several may have just ended.
 			return nil, err
 		}
 	}

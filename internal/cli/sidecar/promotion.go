@@ -17,9 +17,6 @@ import (
 	"tenure/internal/database"
 )
 
-// killEvery is how often the promoter looks for processes that were born while it was killing their parents.
-const killEvery = 10 * time.Millisecond
-
 // An outcome is how a promotion ended. The zero value is that nobody knows.
 type outcome struct {
 	// Answered means that the hook ended by itself, or never began. If it did not, it may have handed work to a
@@ -61,7 +58,7 @@ func Promote(ctx context.Context, input io.Reader, reports ...io.Writer) {
 	}
 	succeeded, untie := tieHook(hook, db.Pids != "")
 	defer untie()
-	leavePost, _ := db.takePost(Promoter, nil) // See awaitPromotions.
+	leavePost, _ := takePost(db.mark(Promoter), nil) // See awaitPromotions.
 	defer leavePost()
 	exited, childless := reap(hook)
 	ended := awaitHook(ctx, input, exited)
@@ -89,7 +86,7 @@ func Promote(ctx context.Context, input io.Reader, reports ...io.Writer) {
 		select {
 		case <-childless:
 			return
-		case <-time.After(killEvery):
+		case <-time.After(lookEvery):
 		}
 	}
 }
@@ -146,7 +143,7 @@ func tieHook(hook int, toWatchdog bool) (succeeded, untie func()) {
 	if err != nil {
 		return func() {}, func() {} // Only Linux has one.
 	}
-	_ = f.set([]int{-hook}, mono.Never) // If this fails, the hook's processes can still be found by their brand.
+	_ = f.set([]int{-hook}, nil, mono.Never) // If this fails, the hook's processes can still be found by their brand.
 	if !toWatchdog {
 		return f.defuse, f.defuse
 	}
@@ -171,10 +168,14 @@ func awaitHook(ctx context.Context, input io.Reader, exited <-chan syscall.WaitS
 	case status.Signaled():
 		return outcome{Error: fmt.Sprint("signal: ", status.Signal())}
 	case status.ExitStatus() != 0:
-		return outcome{Answered: true, Error: fmt.Sprint("exit status ", status.ExitStatus())}
+		return outcome{Answered: !meansCutShort(status.ExitStatus()), Error: fmt.Sprint("exit status ", status.ExitStatus())}
 	}
 	return outcome{Answered: true}
 }
+
+// meansCutShort reports whether an exit code says that a command did not see its work to the end. A shell adds 128 to the signal that has
+// killed its command, ssh gives 255 for a lost connection, and timeout gives 124.
+func meansCutShort(code int) bool { return code > 128 || code == 124 }
 
 // reap waits for this process's children, the adopted ones too. It sends the status of the child with the pid on exited, and closes
 // childless when none is left.
@@ -388,7 +389,13 @@ func (db replica) startPromoter() (*promoter, error) {
 func (p *promoter) promote(ctx context.Context, order database.Promotion) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, p.db.PromoteTime, fmt.Errorf("the promotion has taken %v", p.db.PromoteTime))
 	defer cancel()
+	restartsUntil := p.db.named.allowRestarts()
 	err := p.db.database(hooks{promoter: p}).Promote(ctx, order)
+	if p.answered() {
+		restartsUntil(client.Now())
+	} else {
+		restartsUntil(client.Now().Add(p.db.PromoteTime))
+	}
 	if err == nil || ctx.Err() == nil {
 		return p.db.blame("promote", err)
 	}

@@ -10,7 +10,8 @@ import (
 const (
 	// A hook that computes for longer than this lets another begin beside it, or a few that spin would shut out all others.
 	longestTurn = time.Second
-	// lookEvery is how soon a hook that only waits gives up its place.
+	// lookEvery is how often we look at what cannot wake us: whether a hook still wants the CPU, whether a process was born while its parent
+	// was being killed, and the lease's clock.
 	lookEvery = 10 * time.Millisecond
 )
 

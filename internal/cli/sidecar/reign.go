@@ -76,8 +76,6 @@ func (r *reign) run() error {
 	if err := cmp.Or(db.checkFuse(), k.instance.checkUnchanged(), k.obstacle(), lease.Err(), askedToGo(k.life, lease)); err != nil {
 		return err
 	}
-	k.notePromotion()
-	defer k.notePromotion()
 	_, stirred := db.demotions.look()
 	why := r.promote(promoter, tied)
 	if why == nil {
@@ -91,7 +89,6 @@ func (r *reign) run() error {
 		why = failedPromotion{why}
 	}
 	db.log().Info("stepping down", "because", why)
-	k.notePromotion()
 	r.stepDown(promoter, why)
 	k.demotedAt = client.Now()
 	return why

@@ -56,6 +56,7 @@ func (db replica) queueingUntil(hurry <-chan struct{}) replica {
 
 const (
 	keeping Role = "keeper"  // The role of `tenure hold` itself.
+	namer   Role = "name"    // The role of the first `tenure hold` on the machine to use a node's name.
 	demoter Role = "demoter" // The role of the shell that waits for a demote or stop hook.
 )
 
@@ -64,7 +65,11 @@ const markPrefix = "tenure/"
 // mark is the name by which any process on the machine can find those that have a role for this database.
 func (db replica) mark(role Role) string {
 	directory, _ := os.Getwd() // If this fails, it fails for the next hold too, so the marks still agree.
-	sum := sha256.Sum256(fmt.Appendf(nil, "%q", []string{db.Node, db.Shard, db.Stop, directory}))
+	return markOf(role, db.Node, db.Shard, db.Stop, directory)
+}
+
+func markOf(role Role, parts ...string) string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q", parts))
 	return fmt.Sprintf("%s%s/%x", markPrefix, role, sum[:16])
 }
 
@@ -228,7 +233,7 @@ func (db replica) stopTelling(failed func(), needless func() bool) {
 // force runs the stop hook, or kills a driver's database.
 func (db replica) force(ctx context.Context) error {
 	if db.Driven {
-		return db.named.kill(ctx)
+		return db.kill(ctx)
 	}
 	return hooks{db: db, place: noPlace}.runMarked(ctx, "stop", db.Stop)
 }
@@ -237,6 +242,11 @@ func (db replica) force(ctx context.Context) error {
 func (db replica) attempt(name string, patience time.Duration, do func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
+	if name == "stop" || db.Token != 0 {
+		defer spare.lend()()
+	} else {
+		defer spare.fill()
+	}
 	err := do(ctx)
 	// At the end of a reign there may be no time to demote, which says nothing against the hook. It is soon run with no lease.
 	if name == "stop" || db.Token == 0 {

@@ -31,6 +31,7 @@ type sidecar struct {
 	certs    *certs.Store // as is this, unless calls are in plain text.
 	cluster  client.Cluster
 	joined   event
+	claim    claim
 
 	// keepers has, by shard, the keeper that answers the cluster. One that has left stays until another takes its place.
 	keepers sync.Map
@@ -59,6 +60,7 @@ func Run(ctx context.Context, o Options) error {
 		watchdog: &watchdogProcess{host: o.Host, mark: replica{Hooks: o.Hooks, Node: o.Node.Name}.watchdogMark()},
 	}
 	defer s.watchdog.close()
+	defer s.keepClaim()()
 	defer func() {
 		for _, k := range s.newest {
 			k.closeDriver()
@@ -83,7 +85,7 @@ func Run(ctx context.Context, o Options) error {
 	leave()
 	s.watching.Wait() // Close releases, so it has to come after this. Until then the leases are renewed.
 	if s.node == nil {
-		return err
+		return s.blameTwin(err)
 	}
 	if ended := s.node.Err(); errors.Is(ended, client.ErrSuperseded) && !errors.Is(ended, client.ErrHistoryLost) {
 		// To run this command again would end the other process in its turn, so the error must not pass for one that can be retried.

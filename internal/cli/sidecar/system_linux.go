@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tenure/client"
+	"tenure/internal/process/procstat"
 )
 
 // adoptOrphans makes this process the parent of any descendant that loses its own. It needs no privilege.
@@ -28,7 +29,8 @@ func adoptOrphans() error { return unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0,
 // one that is being born.
 func killDescendants(ancestor int) (sessions []int) {
 	children := map[int][]int{}
-	for _, p := range allProcesses() {
+	all, _ := procfs.AllProcs() // The caller looks again, or follows the session as a stray.
+	for _, p := range all {
 		parent := parentOf(p.PID)
 		children[parent] = append(children[parent], p.PID)
 	}
@@ -44,10 +46,15 @@ func killDescendants(ancestor int) (sessions []int) {
 	return sessions
 }
 
-// allProcesses may be thousands, and hooks wait while we go through them. So none is asked for more than is needed.
-func allProcesses() procfs.Procs {
-	all, _ := procfs.AllProcs() // Without /proc we could not have started the watchdog.
-	return all
+// searchChildren goes through every process on the machine.
+func searchChildren(parent int) (children []int) {
+	all, _ := procfs.AllProcs() // The caller keeps those that it knows.
+	for _, p := range all {
+		if parentOf(p.PID) == parent {
+			children = append(children, p.PID)
+		}
+	}
+	return children
 }
 
 // parentOf returns zero if the process has ended. Its stat begins "PID (NAME) STATE PARENT ", and the name may be anything.
@@ -64,7 +71,8 @@ func parentOf(pid int) int {
 // killAllBut kills the descendants and the group of a group's leader, and returns the sessions of the former.
 func killAllBut(leader int) (sessions []int) {
 	sessions = killDescendants(leader)
-	for _, p := range allProcesses() {
+	all, _ := procfs.AllProcs() // The caller follows the session as a stray.
+	for _, p := range all {
 		if group, _ := unix.Getpgid(p.PID); group == leader && p.PID != leader {
 			_ = syscall.Kill(p.PID, syscall.SIGKILL) // It may have ended, or be another user's.
 		}
@@ -73,15 +81,22 @@ func killAllBut(leader int) (sessions []int) {
 }
 
 // survey returns, for each live process of the sessions, a number that rises whenever it runs. If nothing is left of a session but its
-// stopped leader, it kills that.
-func survey(sessions map[int]bool) map[process]uint64 {
+// stopped leader, it kills that. It leaves out the database, which a hook may have started.
+func survey(sessions map[int]bool, database *family) (map[process]uint64, error) {
+	all, err := procfs.AllProcs()
+	if err != nil {
+		return nil, err
+	}
 	members := map[int][]procfs.ProcStat{}
-	for _, candidate := range allProcesses() {
+	for _, candidate := range all { // They may be thousands, and hooks wait meanwhile. So none is asked for more than is needed.
 		if session, _ := unix.Getsid(candidate.PID); !sessions[session] {
 			continue
 		}
-		p, err := candidate.Stat()
-		if sessions[p.Session] && !isDead(p, err) {
+		p, err := procstat.Read(candidate.PID)
+		if err != nil && !errors.Is(err, procstat.ErrEnded) {
+			return nil, err
+		}
+		if err == nil && sessions[p.Session] && !database.has(p.PID) && !database.has(p.PPID) {
 			members[p.Session] = append(members[p.Session], p)
 		}
 	}
@@ -95,12 +110,7 @@ func survey(sessions map[int]bool) map[process]uint64 {
 			runs[process{p.PID, session}] = uint64(p.UTime+p.STime) + contextSwitches(p.PID)
 		}
 	}
-	return runs
-}
-
-// isDead counts a zombie, since in a container there may be nobody to reap it.
-func isDead(p procfs.ProcStat, err error) bool {
-	return err != nil || p.State == "Z" && p.NumThreads <= 1
+	return runs, nil
 }
 
 func contextSwitches(pid int) (sum uint64) {
@@ -128,30 +138,45 @@ func processesMarked(mark string) []process {
 	if marks.began > asked {
 		return marks.found[mark]
 	}
-	marks.began, marks.found = client.Now(), map[string][]process{}
-	for _, p := range allProcesses() {
-		args, _ := p.CmdLine() // It may have ended.
-		for _, arg := range args {
-			if !strings.HasPrefix(arg, markPrefix) {
-				continue
-			}
-			if stat, err := p.Stat(); err == nil {
-				marks.found[arg] = append(marks.found[arg], process{p.PID, stat.Session})
-			}
-		}
+	for marks.began = client.Now(); !searchMarks(); marks.began = client.Now() {
+		time.Sleep(retryEvery)
 	}
 	return marks.found[mark]
 }
 
-// post names an abstract socket, which the kernel takes away with the process that listens on it.
-func (db replica) post(role Role) string { return "@" + db.mark(role) }
+// searchMarks reports false if it could not look at every process.
+func searchMarks() bool {
+	marks.found = map[string][]process{}
+	all, err := procfs.AllProcs()
+	if procstat.IsShortage(err) {
+		return false
+	}
+	for _, p := range all {
+		args, err := p.CmdLine()
+		if procstat.IsShortage(err) { // Otherwise it has ended, or is hidden because it is another user's.
+			return false
+		}
+		for _, arg := range args {
+			if !strings.HasPrefix(arg, markPrefix) {
+				continue
+			}
+			if session, err := unix.Getsid(p.PID); err == nil {
+				marks.found[arg] = append(marks.found[arg], process{p.PID, session})
+			}
+		}
+	}
+	return true
+}
 
-// takePost tells other processes that this one has a role for the database. It fails if another process still has the post. If accept is
+// post names an abstract socket, which the kernel takes away with the process that listens on it.
+func post(mark string) *net.UnixAddr { return &net.UnixAddr{Name: "@" + mark} }
+
+// takePost tells other processes that this one has the role of a mark. It fails if another process may still have the post. If accept is
 // not nil, it is called for each doubt that a watchdog hands over.
-func (db replica) takePost(role Role, accept func(until client.Instant) bool) (leave func(), taken bool) {
-	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: db.post(role)})
+func takePost(mark string, accept func(until client.Instant) bool) (leave func(), taken bool) {
+	listener, err := net.ListenUnix("unix", post(mark))
 	if err != nil {
-		return func() {}, !errors.Is(err, syscall.EADDRINUSE) // Where nobody can have a post, nobody waits for one.
+		return func() {}, !errors.Is(err, syscall.EADDRINUSE) && !procstat.IsShortage(err) // Where nobody can have a post, nobody waits for one.
 	}
 	if accept != nil {
 		go func() {
@@ -178,7 +203,7 @@ func receiveDoubt(conn *net.UnixConn, accept func(until client.Instant) bool) {
 
 // handOver gives a watchdog's doubt to a new keeper. It reports whether one has undertaken to go on demoting the database until doubtUntil.
 func (db replica) handOver(doubtUntil client.Instant) bool {
-	conn, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: db.post(keeping)})
+	conn, err := net.DialUnix("unix", nil, post(db.mark(keeping)))
 	if err != nil {
 		return false
 	}
@@ -204,7 +229,7 @@ func isOurUser(peer *net.UnixConn) (ours bool) {
 
 // postIsTaken finds that out by trying to take the post. Connecting to it instead would fill the backlog of a listener that never accepts.
 func (db replica) postIsTaken(role Role) bool {
-	leave, taken := db.takePost(role, nil)
+	leave, taken := takePost(db.mark(role), nil)
 	leave()
 	return !taken
 }
@@ -237,23 +262,18 @@ func wantsCPU(pid int) bool {
 	return false
 }
 
-// instanceOf returns the zero instance if the process has ended.
-func instanceOf(pid int) instance {
-	var stat procfs.ProcStat
-	p, err := procfs.NewProc(pid)
-	if err == nil {
-		stat, err = p.Stat()
-	}
-	if isDead(stat, err) {
-		return instance{}
-	}
-	return instance{pid, stat.Starttime}
+// ticksNow is the time by which the kernel says when a process began.
+func ticksNow() uint64 {
+	const tick = 10 * time.Millisecond // USER_HZ is 100 wherever Go runs.
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // Linux has that clock.
+	return uint64(time.Duration(now.Nano()) / tick)
 }
 
 // awaitEnd returns when the process or ctx has ended, and costs nothing meanwhile.
 func (i instance) awaitEnd(ctx context.Context) {
 	fd, err := unix.PidfdOpen(i.pid, 0)
-	if err != nil { // It has ended, or Linux is older than 5.3.
+	if err != nil { // It has ended, we have no free file, or Linux is older than 5.3.
 		for i.runs() && pause(ctx, feedEvery) == nil {
 		}
 		return
@@ -263,6 +283,10 @@ func (i instance) awaitEnd(ctx context.Context) {
 	defer handle.Close()
 	defer context.AfterFunc(ctx, func() { handle.Close() })()
 	if raw, err := handle.SyscallConn(); err == nil {
-		_ = raw.Read(func(uintptr) bool { return !i.runs() }) // It is readable once the process has ended.
+		_ = raw.Read(func(fd uintptr) bool {
+			// It is readable once the process has ended, which shows even if /proc cannot be read.
+			ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+			return ready > 0 || !i.runs()
+		})
 	}
 }

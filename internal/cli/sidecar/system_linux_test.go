@@ -126,7 +126,7 @@ func TestAWatchdogDoesNotLeaveAFinalStopToTheNextHold(t *testing.T) {
 		Demote: "echo demote >>" + hooks, Stop: "echo stop >>" + hooks, StopIsFinal: true,
 		PromoteTime: time.Hour, DemoteTime: time.Minute, StopTime: time.Minute,
 	}}
-	leave, _ := db.takePost(keeping, func(client.Instant) bool { return true })
+	leave, _ := takePost(db.mark(keeping), func(client.Instant) bool { return true })
 	defer leave()
 	report, reporting := io.Pipe()
 	go func() {

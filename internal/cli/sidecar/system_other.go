@@ -27,11 +27,13 @@ func killAllBut(leader int) []int {
 	return nil
 }
 
-func survey(map[int]bool) map[process]uint64 { return nil }
+func survey(map[int]bool, *family) (map[process]uint64, error) { return nil, nil }
+
+func searchChildren(int) []int { return nil }
 
 func processesMarked(string) []process { return nil }
 
-func (replica) takePost(Role, func(client.Instant) bool) (leave func(), taken bool) {
+func takePost(string, func(client.Instant) bool) (leave func(), taken bool) {
 	return func() {}, true
 }
 
@@ -54,10 +56,10 @@ type fuse struct{}
 
 func newFuse() (*fuse, error) { return nil, errors.ErrUnsupported }
 
-func (*fuse) set([]int, client.Instant) error { return errors.ErrUnsupported }
-func (*fuse) blow()                           {}
-func (*fuse) defuse()                         {}
-func (*fuse) discard()                        {}
+func (*fuse) set(_, _ []int, _ client.Instant) error { return errors.ErrUnsupported }
+func (*fuse) blow()                                  {}
+func (*fuse) defuse()                                {}
+func (*fuse) discard()                               {}
 
 func checkKillable(int) error { return errors.ErrUnsupported }
 
@@ -67,6 +69,6 @@ func killAtClose(int, int) (spare func()) { return func() {} }
 
 func wantsCPU(int) bool { return false }
 
-func instanceOf(int) instance { return instance{} }
+func ticksNow() uint64 { return 0 }
 
 func (instance) awaitEnd(context.Context) {}

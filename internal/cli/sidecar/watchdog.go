@@ -22,8 +22,6 @@ const (
 	feedEvery = 100 * time.Millisecond
 	// MinHookTime is the least DemoteTime or StopTime.
 	MinHookTime = 2 * feedEvery
-	// watchEvery is how often the watchdog reads the lease's clock.
-	watchEvery = 10 * time.Millisecond
 	// Stop waits this long for a promotion to be killed. If that takes longer, it is followed by demotions.
 	abortTime = 50 * time.Millisecond
 )
@@ -50,6 +48,8 @@ type order struct {
 	Will client.Will
 	// Pids come with it too, and are what the pids hook has last printed.
 	Pids []int
+	// PidsAreFinal means that no promotion can have put another process in their place.
+	PidsAreFinal bool
 	// Demoted means that the database does not lead, but that a promotion may yet take effect. So it is kept down, and not stopped.
 	Demoted bool
 	// Dismissed means that the database does not lead, and that the watch has nothing more to do.
@@ -91,13 +91,16 @@ func (s *watchShares) watch(input io.Reader, report io.ReadCloser, keeper io.Wri
 	c.Will.Prepare()
 	security := s.followCerts(c.Certs)
 
-	latest, keeperDead := orders.follow(c.order, due, setFuse)
+	latest, keeperDead := orders.follow(c.order, due, &db.named.family, setFuse)
 	endFuse(latest)
 	cancelAlarm()
 	runtime.Gosched() // Other watches may be due too, and their fuses' timers would kill this process if they waited for our hooks.
-	db.named.set(latest.Pids)
 	if latest.Dismissed {
 		return nil
+	}
+	db.named.set(latest.Pids)
+	if !latest.PidsAreFinal {
+		db.named.restartsUntil.Store(int64(max(c.DoubtUntil, client.Now().Add(db.PromoteTime))))
 	}
 	fmt.Fprintln(keeper)      // The keeper may be alive, and have a renewal that we did not hear of in time.
 	defer db.demotions.look() // Which clears away what is left of strays that have ended.
@@ -172,12 +175,21 @@ func (db replica) armFuse(first order) (set func(order) error, end func(order), 
 		return nil, nil, err
 	}
 	// The fuse is due after a watchdog that runs has acted, and before the lease can end.
-	set = func(o order) error { return f.set(o.Pids, o.StopAt.Add(db.StopTime/2)) }
+	kin := &db.named.family
+	set = func(o order) error {
+		db.named.set(o.Pids)
+		kin.refresh(false)
+		needed := kin.those(func(r *relative) bool { return r.named && !r.worker })
+		return f.set(idsOf(needed), idsOf(kin.all()), o.StopAt.Add(db.StopTime/2))
+	}
 	end = func(last order) {
+		var doomed []instance
 		if !last.Dismissed && !last.Demoted {
+			doomed = kin.halt()
 			f.blow() // If we left this to the stop hook, the fuse's timer would kill us while we still had work to do.
 		}
 		f.discard()
+		doom(doomed) // Some may not have been tied.
 	}
 	if err := set(first); err != nil {
 		f.discard()
@@ -217,11 +229,17 @@ func readOrders(lines *json.Decoder, input io.Reader, onDismissal func()) orders
 
 // follow obeys orders, and returns the last one once that tells of a demotion or a dismissal, its StopAt has come, or the input has ended.
 // The input ends only when the keeper's process does, since that alone has the socket, and closes it only after we have. An order for which
-// the fuse cannot be set is ignored, so the StopAt of the one before still applies.
-func (s orders) follow(latest order, due *alarm, setFuse func(order) error) (_ order, ended bool) {
+// the fuse cannot be set is ignored, so the StopAt of the one before still applies. Between orders it ties the processes that the database has started.
+func (s orders) follow(latest order, due *alarm, kin *family, setFuse func(order) error) (_ order, ended bool) {
 	defer s.enough()
 	for !latest.Dismissed && !latest.Demoted && client.Now() < latest.StopAt {
+		interval := checkEvery // Most databases have one process, and a machine may have hundreds of those.
+		if len(kin.all()) > 1 {
+			interval = feedEvery
+		}
 		select {
+		case <-time.After(onTheBeat(interval)):
+			_ = setFuse(latest) // The processes that it needs are tied already.
 		case o := <-s.next:
 			o.StopAt = max(o.StopAt, latest.StopAt)
 			if o.Dismissed || o.Demoted || setFuse(o) == nil {
@@ -254,6 +272,8 @@ type watchdog struct {
 	db     replica
 	socket *net.UnixConn
 	next   func() order
+	// began is before the promotion. Until that has ended, no processes are final.
+	began client.Instant
 
 	ready, stopping, exited event
 }
@@ -266,20 +286,21 @@ func (db replica) startWatchdog(process *watchdogProcess, node *client.Node, lea
 	if err != nil {
 		return nil, fmt.Errorf("start the watchdog: %w", err)
 	}
-	dog := &watchdog{db: db, socket: socket, ready: make(event), stopping: make(event), exited: make(event)}
+	dog := &watchdog{db: db, began: client.Now(), socket: socket, ready: make(event), stopping: make(event), exited: make(event)}
 	go dog.listen()
 	// The clock is read first, so a pause between the two readings makes the time early, never late.
 	stopAt := func() client.Instant { return client.Now().Add(lease.Remaining() - db.StopTime) }
 	dog.next = func() order {
 		will := node.Will()
-		will.Margin = 0 // The watchdog releases only once the database has stopped, so it need not wait for a margin.
-		return order{StopAt: stopAt(), Will: will, Pids: db.named.get()}
+		will.Margin = 0             // The watchdog releases only once the database has stopped, so it need not wait for a margin.
+		final := dog.pidsAreFinal() // This is read first, since it holds of any later processes too.
+		return order{StopAt: stopAt(), Will: will, Pids: db.named.get(), PidsAreFinal: final}
 	}
 	c.Database, c.order, c.Promoter, c.Brand = db, dog.next(), p.pid, p.brandValue
 	dog.tell(c)
 	go func() {
 		for told := c.order; !dog.exited.happened(); awaitFeeding() {
-			if stopAt() > told.StopAt.Add(watchEvery) || !slices.Equal(db.named.get(), told.Pids) {
+			if stopAt() > told.StopAt.Add(lookEvery) || !slices.Equal(db.named.get(), told.Pids) || dog.pidsAreFinal() != told.PidsAreFinal {
 				told = dog.next()
 				dog.tell(told)
 			}
@@ -295,6 +316,10 @@ func (db replica) startWatchdog(process *watchdogProcess, node *client.Node, lea
 		dog.dismiss()
 		return nil, lease.Err()
 	}
+}
+
+func (w *watchdog) pidsAreFinal() bool {
+	return w.db.named.restartsUntil.Load() > int64(w.began) && w.db.named.areFinal()
 }
 
 // onTheBeat shortens a wait to end at a multiple of feedEvery, so that the process wakes once for all of its shards.

@@ -76,7 +76,7 @@ type alarm struct {
 
 func newWatchShares(ctx context.Context, host Host) *watchShares {
 	s := &watchShares{ctx: ctx, host: host}
-	repeat(ctx, watchEvery, func(context.Context) {
+	repeat(ctx, lookEvery, func(context.Context) {
 		now := client.Now()
 		for key := range s.alarms.Range {
 			if a := key.(*alarm); now >= client.Instant(a.at.Load()) {

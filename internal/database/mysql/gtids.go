@@ -1,43 +1,94 @@
 package mysql
 
 import (
+	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 )
 
-// gtids has the last transaction of each domain, as DOMAIN-SERVER-NUMBER. In strict mode the numbers only rise.
-type gtids map[string]string
-
-// gtids covers what the server has applied and what it has written. MariaDB's own gtid_current_pos depends on the server_id.
-func (v *visit) gtids() gtids {
-	lists := v.row("SELECT @@gtid_binlog_pos AS written, @@gtid_slave_pos AS applied")
-	return gtids{}.with(lists["written"]).with(lists["applied"])
+// A gtid names a transaction. In strict mode the numbers of a domain only rise.
+type gtid struct {
+	domain, writer string
+	number         uint64
 }
 
-// with adds a list, as the server prints it.
-func (g gtids) with(list string) gtids {
-	g = maps.Clone(g)
-	for gtid := range strings.FieldsFuncSeq(list, func(r rune) bool { return r == ',' }) {
-		if domain, _, _ := strings.Cut(gtid, "-"); number(gtid) > number(g[domain]) {
-			g[domain] = gtid
+func (g gtid) String() string { return fmt.Sprintf("%s-%s-%d", g.domain, g.writer, g.number) }
+
+var gtidText = regexp.MustCompile(`(\d+)-(\d+)-(\d+)`)
+
+// parse finds those in a list or an event, as the server prints it.
+func parse(text string) (list []gtid) {
+	for _, parts := range gtidText.FindAllStringSubmatch(text, -1) {
+		number, _ := strconv.ParseUint(parts[3], 10, 64) // The server's numbers have 64 bits.
+		list = append(list, gtid{parts[1], parts[2], number})
+	}
+	return list
+}
+
+// lastOf returns the last transaction of a domain, or zero.
+func lastOf(list []gtid, domain string) (last gtid) {
+	for _, g := range list {
+		if g.domain == domain && g.number > last.number {
+			last = g
 		}
 	}
-	return g
+	return last
 }
 
-func number(gtid string) uint64 {
-	n, _ := strconv.ParseUint(gtid[strings.LastIndex(gtid, "-")+1:], 10, 64) // It is zero for a domain with no transaction.
-	return n
+// gtids has the last transaction of each domain of the shard's history, of which asides are no part.
+type gtids map[string]gtid
+
+func (g gtids) with(list ...gtid) gtids {
+	union := gtids{}
+	maps.Copy(union, g)
+	for _, next := range list {
+		if !union.has(next) {
+			union[next.domain] = next
+		}
+	}
+	return union
+}
+
+func (g gtids) has(one gtid) bool {
+	return one.domain == asideDomain || one.number <= g[one.domain].number
+}
+
+func (g gtids) covers(other gtids) bool { return g.with(other.list()...).sum() == g.sum() }
+
+func (g gtids) list() (list []gtid) {
+	for _, domain := range slices.Sorted(maps.Keys(g)) {
+		list = append(list, g[domain])
+	}
+	return list
 }
 
 // sum is the offset: one for each transaction.
 func (g gtids) sum() (sum uint64) {
-	for _, gtid := range g {
-		sum += number(gtid)
+	for _, last := range g {
+		sum += last.number
 	}
 	return sum
 }
 
-func (g gtids) String() string { return strings.Join(slices.Sorted(maps.Values(g)), ",") }
+// busiest returns the last transaction of the applications' domain that has the most.
+func (g gtids) busiest() gtid {
+	most := gtid{domain: "0"}
+	for _, last := range g.list() {
+		if last.domain != tokenDomain && last.number > most.number {
+			most = last
+		}
+	}
+	return most
+}
+
+func join(list []gtid) (text string) {
+	for i, g := range list {
+		if i > 0 {
+			text += ","
+		}
+		text += g.String()
+	}
+	return text
+}

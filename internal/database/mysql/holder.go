@@ -31,13 +31,16 @@ func (d *driver) holderAt(address string) (p *primary, err error) {
 	return p, err
 }
 
-func (v *visit) leadsUnder(token uint64) bool { return v.epoch() == token && v.isWritable() }
+// leadsUnder is false once RESET MASTER has taken the reign's mark away, since the log's GTIDs and places then begin again.
+func (h history) leadsUnder(token uint64) bool {
+	return h.writable && h.epoch() == token && (h.leads() || h.origin == "")
+}
 
 // awaitWelcome returns once the holder has been promoted, and the node may connect. A standby that connected before the promotion would
 // never acknowledge the holder's commits.
 func (p *primary) awaitWelcome(ctx context.Context, token uint64, node string) error {
 	wait := func(v *visit) error {
-		for began := time.Now(); !v.leadsUnder(token) && v.err == nil; {
+		for began := time.Now(); !v.history().leadsUnder(token) && v.err == nil; {
 			if err := local.Pause(ctx, began); err != nil {
 				return err
 			}
@@ -59,16 +62,17 @@ func (p *primary) awaitWelcome(ctx context.Context, token uint64, node string) e
 // releaseCommits acknowledges, on a standby's behalf, what it had received before it connected. MariaDB acknowledges only what it is sent
 // afterwards, and a primary with two commits waiting sends nothing more. So both would wait for good, as after a crash between the
 // standby's write and its acknowledgement.
-func (p *primary) releaseCommits(standby *visit, token uint64) error {
-	had := standby.gtids().with(standby.row("SHOW SLAVE STATUS")["Gtid_IO_Pos"])
+func (p *primary) releaseCommits(standby *visit, ours history, token uint64) error {
+	had := ours.held().with(ours.received.list()...)
 	for began, stuck := time.Now(), true; ; {
 		err := p.visit(standby.ctx, func(v *visit) error {
-			stuck = v.leadsUnder(token) && v.status("Rpl_semi_sync_master_wait_sessions") != "0" && had.with(v.gtids().String()).sum() == had.sum()
-			if !stuck {
+			waits := v.status("Rpl_semi_sync_master_wait_sessions") != "0"
+			theirs := v.history()
+			if stuck = waits && theirs.leadsUnder(token) && had.covers(theirs.held()); !stuck {
 				return nil
 			}
 			status := standby.row("SHOW SLAVE STATUS")
-			if status["Master_Server_Id"] != v.row("SELECT @@global.server_id AS id")["id"] {
+			if status["Master_Server_Id"] != theirs.id {
 				return cmp.Or(standby.err, v.err, errors.New("the standby receives from another server"))
 			}
 			return p.answer(v, status["Master_Log_File"], status["Read_Master_Log_Pos"])
@@ -91,6 +95,6 @@ func (p *primary) answer(v *visit, file, place string) error {
 	}
 	body := append(binary.LittleEndian.AppendUint32([]byte{0x12}, uint32(offset)), "\x01\x00\x00\x00\x00\x00"+file...)
 	_, err = p.wire.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(body))), body...))
-	v.hangUp()
+	v.spoilt = true
 	return err
 }

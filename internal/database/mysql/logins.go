@@ -21,20 +21,21 @@ func (v *visit) withAccounts(do func()) {
 	}
 	do()
 	if v.do("DO release_lock('tenure accounts')"); v.err != nil {
-		v.hangUp()
+		v.spoilt = true
 	}
 }
 
-// allow gives a node an account with our own password and hosts, unless it has that.
+// allow gives a node an account with our own password and hosts, unless it has that. CONNECTION ADMIN lets it through the gate.
 func (v *visit) allow(node, password string) {
 	for _, missing := range slices.Collect(v.rows(`SELECT host AS host FROM mysql.user WHERE user = substring_index(user(), '@', 1) AND host NOT IN
-		(SELECT host FROM mysql.user WHERE user = ? AND authentication_string = password(?))`, userPrefix+node, password)) {
-		v.do("SET STATEMENT sql_log_bin = 0 FOR GRANT REPLICATION SLAVE ON *.* TO ?@? IDENTIFIED BY ?", userPrefix+node, missing["host"], password)
+		(SELECT host FROM mysql.user WHERE user = ? AND authentication_string = password(?) AND BINARY concat('''', user, '''@''', host, '''') IN
+			(SELECT BINARY grantee FROM information_schema.user_privileges WHERE privilege_type = 'CONNECTION ADMIN'))`, userPrefix+node, password)) {
+		v.do(unlogged+"GRANT REPLICATION SLAVE, CONNECTION ADMIN ON *.* TO ?@? IDENTIFIED BY ?", userPrefix+node, missing["host"], password)
 	}
 }
 
-// admit returns once no standby that the quorum leaves out is connected, or can connect. It comes after setQuorum.
-func (d *driver) admit(v *visit, quorum client.Quorum) error {
+// admitMembers returns once no standby that the quorum leaves out is connected, or can connect. It comes after setQuorum.
+func (d *driver) admitMembers(v *visit, quorum client.Quorum) error {
 	if quorum.Copies < 2 {
 		return v.err
 	}
@@ -49,7 +50,7 @@ func (d *driver) admit(v *visit, quorum client.Quorum) error {
 			v.allow(member, d.config.Passwd)
 		}
 		for _, account := range strangers("mysql.user") {
-			v.do("SET STATEMENT sql_log_bin = 0 FOR DROP USER ?@?", account["user"], account["host"])
+			v.do(unlogged+"DROP USER ?@?", account["user"], account["host"])
 		}
 	})
 	for began := time.Now(); ; {

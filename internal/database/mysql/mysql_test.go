@@ -4,6 +4,7 @@ package mysql
 
 import (
 	"context"
+	"database/sql"
 	"errors"
 	"fmt"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -33,6 +35,18 @@ type replica struct {
 	t               *testing.T
 	name, host, dir string
 	process         *process.Process
+	// pool is an administrator's, and discards counts the reports that the guard has had.
+	pool     *sql.DB
+	discards atomic.Int32
+}
+
+func (r *replica) Admit(act database.Act, seen database.Observation) error {
+	return database.Terms{Node: r.name, Shard: shard}.Admit(act, seen)
+}
+
+func (r *replica) Discarding(context.Context) error {
+	r.discards.Add(1)
+	return nil
 }
 
 func flags(dir string) []string {
@@ -69,6 +83,25 @@ func TestMariaDB(t *testing.T) {
 		"a lease resumes, and a quorum comes and goes":     leaseResumesAndQuorumChanges,
 		"an unsuitable server is refused with the cure":    unsuitableServerIsRefused,
 		"a long statement does not keep off the demotion":  longStatementIsEnded,
+
+		"a demoted server confirms nothing":              demotedServerConfirmsNothing,
+		"a harmless aside costs nothing":                 harmlessAsideCostsNothing,
+		"any other aside is a fork, with a way out":      otherAsideIsAFork,
+		"a replica without the old data does not follow": blankStandbyDoesNotFollow,
+		"a restored primary waits for its place":         restoredPrimaryWaitsForItsPlace,
+		"a replay skips no domain":                       replaySkipsNoDomain,
+		"an XA commit that is only logged is a fork":     loggedXACommitIsAFork,
+		"a closed log leaves a gap that nobody crosses":  closedLogLeavesAGap,
+		"a log that is reset ends the reign":             resetLogEndsTheReign,
+		"a relay log is never dropped unreported":        relayLogIsNotDroppedUnreported,
+		"a dump moves neither the token nor the name":    dumpMovesNothing,
+		"a reader holds no failover up":                  readerHoldsNoFailoverUp,
+		"settings are owned or allowed":                  settingsAreOwnedOrAllowed,
+		"a cancel waits while commits do":                cancelWaitsWhileCommitsDo,
+		"a cancel from an open session confirms nothing": cancelFromAnOpenSession,
+		"a primary that is killed in DDL starts again":   primaryKilledInDDLStarts,
+		"a crash in DDL does not bar a start":            crashInDDLBarsNoStart,
+		"what an earlier release stored still works":     earlierReleasesRowWorks,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -87,6 +120,7 @@ func TestMariaDB(t *testing.T) {
 func newReplica(t *testing.T, name, from string) *replica {
 	r := &replica{t: t, name: name, host: rig.Subnet() + "1", dir: t.TempDir()}
 	r.driver = r.open(password)
+	r.pool = r.login("tenure", password)
 	r.must(os.CopyFS(r.dir, os.DirFS(from)))
 	t.Cleanup(func() {
 		r.kill()
@@ -99,10 +133,19 @@ func newReplica(t *testing.T, name, from string) *replica {
 }
 
 func (r *replica) open(password string) *driver {
-	db, err := Open(database.Config{URL: &url.URL{Scheme: "mysql", Host: r.address(), User: url.UserPassword("tenure", password)}, Node: r.name, Shard: shard})
+	db, err := Open(database.Config{URL: &url.URL{Scheme: "mysql", Host: r.address(), User: url.UserPassword("tenure", password)}, Node: r.name, Shard: shard, Guard: r})
 	r.must(err)
 	r.t.Cleanup(db.Close)
 	return db.(*driver)
+}
+
+func (r *replica) login(user, password string) *sql.DB {
+	config := r.config.Clone()
+	config.User, config.Passwd, config.DBName, config.Params = user, password, "", nil
+	pool, err := connect(config)
+	r.must(err)
+	r.t.Cleanup(func() { pool.Close() })
+	return pool
 }
 
 func (r *replica) address() string { return r.host + ":13306" }
@@ -143,12 +186,16 @@ func (r *replica) awaitStatement(state string) {
 }
 
 func (r *replica) start(more ...string) {
+	r.launch(more...)
+	r.await("1")
+}
+
+func (r *replica) launch(more ...string) {
 	var err error
 	r.process, err = rig.Start(exec.Command("mariadbd", append(append(flags(r.dir), strings.Fields("--bind-address="+r.host+
 		" --port=13306 --socket=socket --log-error=log --read-only --skip-slave-start --slave-parallel-threads=4 --log-bin=bin --relay-log=relay --log-slave-updates --gtid-strict-mode"+
 		" --init-rpl-role=SLAVE --sync-binlog=1 --sync-relay-log=1 --innodb-flush-log-at-trx-commit=3")...), more...)...), nil, nil)
 	r.must(err)
-	r.await("1")
 }
 
 func (r *replica) kill() {
@@ -176,8 +223,8 @@ func (r *replica) position(vacant bool) client.Position {
 
 func (r *replica) isOf(shard string) {
 	r.t.Helper()
-	if stored, err := r.Shard(r.ctx()); stored != shard || err != nil {
-		r.t.Fatalf("%s has the data of %q: %v", r.host, stored, err)
+	if seen, err := r.Observe(r.ctx(), twoOfThree); seen.Shard != shard || err != nil {
+		r.t.Fatalf("%s has the data of %q: %v", r.host, seen.Shard, err)
 	}
 }
 
@@ -253,7 +300,7 @@ func crashedStandbyKeepsWhatItConfirmed(a, b, c *replica) {
 		b.t.Fatalf("it is at %v, and the one that lacks its six writes at %v", p, behind)
 	}
 	b.await("@@slave_parallel_mode = 'optimistic'")
-	b.must(database.Examine(b.ctx(), b, database.Terms{Node: "b"}, twoOfThree))
+	b.must(database.Examine(b.ctx(), b, b, twoOfThree))
 	b.lead(6, c)
 	b.write(8)
 	c.awaitRows(8)
@@ -289,10 +336,10 @@ func selfStarterIsRefused(a, b, _ *replica) {
 	b.kill()
 	b.start("--skip-slave-start=0")
 	b.must(b.follow(a, 5))
-	if err := database.Examine(b.ctx(), b, database.Terms{Node: "b"}, twoOfThree); !errors.Is(err, database.ErrUnsuitable) || !strings.Contains(err.Error(), "skip_slave_start") {
+	if err := database.Examine(b.ctx(), b, b, twoOfThree); !errors.Is(err, database.ErrUnsuitable) || !strings.Contains(err.Error(), "skip_slave_start") {
 		b.t.Fatal(err)
 	}
-	b.must(database.Examine(b.ctx(), b, database.Terms{Node: "b"}, client.Quorum{}))
+	b.must(database.Examine(b.ctx(), b, b, client.Quorum{}))
 }
 
 // With two commits waiting, the primary writes no third, whose answer would do for all.
@@ -415,15 +462,11 @@ func crashInAPromotionBarsNoFollowing(a, b, c *replica) {
 func noWriteHasTheFirstID(a, b, _ *replica) {
 	a.kill()
 	a.start()
-	config := a.config.Clone()
-	config.User, config.Passwd = "app", ""
-	app, err := connect(config)
-	a.must(err)
-	defer app.Close()
+	app := a.login("app", "")
 	a.must(app.PingContext(a.ctx())) // The connection is kept.
 	a.lead(6, b)
 	var gtid string
-	_, err = app.ExecContext(a.ctx(), "INSERT INTO app.written VALUES (2)")
+	_, err := app.ExecContext(a.ctx(), "INSERT INTO app.written VALUES (2)")
 	a.must(errors.Join(err, app.QueryRowContext(a.ctx(), "SELECT @@gtid_binlog_pos").Scan(&gtid)))
 	if strings.HasPrefix(gtid, "0-1-") {
 		a.t.Fatalf("the write is %s", gtid)
@@ -490,20 +533,20 @@ func unsuitableServerIsRefused(a, b, _ *replica) {
 			a.t.Errorf("in place of %q it gave %v", cure, err)
 		}
 	}
-	a.must(database.Examine(a.ctx(), a, database.Terms{Node: "a"}, twoOfThree))
-	refused(database.Examine(a.ctx(), a.open("hunter2"), database.Terms{Node: "a"}, twoOfThree), "password")
+	a.must(database.Examine(a.ctx(), a, a, twoOfThree))
+	refused(database.Examine(a.ctx(), a.open("hunter2"), a, twoOfThree), "password")
 	refused(a.SetQuorum(a.ctx(), client.Quorum{Members: twoOfThree.Members, Copies: 3}), "copies=2")
 	for _, c := range []struct{ name, good string }{{"innodb_flush_log_at_trx_commit", "3"}, {"sync_binlog", "1"}, {"gtid_strict_mode", "1"}} {
 		a.must(a.exec("SET GLOBAL " + c.name + " = 0"))
-		refused(database.Examine(a.ctx(), a, database.Terms{Node: "a"}, twoOfThree), c.name)
+		refused(database.Examine(a.ctx(), a, a, twoOfThree), c.name)
 		a.must(a.exec("SET GLOBAL " + c.name + " = " + c.good))
 	}
 	a.must(a.exec("SET STATEMENT sql_log_bin = 0 FOR REVOKE GRANT OPTION ON *.* FROM tenure"))
-	refused(database.Examine(a.ctx(), a, database.Terms{Node: "a"}, client.Quorum{}), "GRANT OPTION")
+	refused(database.Examine(a.ctx(), a, a, client.Quorum{}), "GRANT OPTION")
 	b.kill()
 	b.start("--read-only=0")
 	b.must(b.Demote(b.ctx()))
-	refused(database.Examine(b.ctx(), b.open(password), database.Terms{Node: "b"}, client.Quorum{}), "read_only")
+	refused(database.Examine(b.ctx(), b.open(password), b, client.Quorum{}), "read_only")
 }
 
 func longStatementIsEnded(a, _, _ *replica) {

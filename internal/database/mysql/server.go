@@ -10,6 +10,7 @@ import (
 	"iter"
 	"net"
 	"net/url"
+	"slices"
 
 	"github.com/go-sql-driver/mysql"
 
@@ -19,11 +20,13 @@ import (
 
 // These are the server's numbers for its errors.
 const (
-	errAccessDenied, errNoSuchThread, errNoSuchTable, errNoSuchVariable, errMasterInfo = 1045, 1094, 1146, 1193, 1201
-	errUnreadableLog, errNeedsPrivilege, errNotInLog, errTornRelayLog                  = 1220, 1227, 1236, 1594
+	errTooManyConnections, errAccessDenied, errNoSuchColumn, errNoSuchThread, errNoSuchTable, errNoSuchVariable = 1040, 1045, 1054, 1094, 1146, 1193
+	errMasterInfo, errTooManyOfUser, errLockWait, errUnreadableLog, errOverUsersLimit, errNeedsPrivilege        = 1201, 1203, 1205, 1220, 1226, 1227
+	errNotInLog, errTornRelayLog, errOutOfOrder, errTimeout                                                     = 1236, 1594, 1950, 1969
 )
 
-var errNotLeading = errors.New("it has become read-only, or semi-synchronous replication has been turned off")
+// driversDatabase tells a driver's sessions from those of a person who logs in as its user.
+const driversDatabase = "information_schema"
 
 // A server is a MariaDB on this machine.
 type server struct {
@@ -35,12 +38,15 @@ type server struct {
 func newServer(u *url.URL) (s *server, err error) {
 	c := mysql.NewConfig()
 	c.Net, c.Addr, c.DialFunc = "tcp", net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "3306")), local.Dial
-	c.User = u.User.Username()
+	c.User, c.DBName = u.User.Username(), driversDatabase
 	c.Passwd, _ = u.User.Password()
 	// Some statements cannot be prepared. Our writes must commit, and may wait, whatever the server's defaults are.
-	c.InterpolateParams, c.Params, c.Logger = true, map[string]string{"autocommit": "1", "max_statement_time": "0"}, &mysql.NopLogger{}
+	c.InterpolateParams, c.Logger = true, &mysql.NopLogger{}
+	c.Params = map[string]string{"autocommit": "1", "max_statement_time": "0", "sql_safe_updates": "0", "lock_wait_timeout": "1", "sql_mode": "''"}
+	query := u.Query()
+	query.Del(database.RenamedFrom)
 	switch {
-	case u.RawQuery != "":
+	case len(query) > 0:
 		return nil, errors.New("a mysql:// URL takes no setting but password-file")
 	case c.User == "" || u.Host == "" && u.Path == "":
 		return nil, errors.New("the URL must be mysql://USER@HOST:PORT, or mysql://USER@/PATH for a socket")
@@ -67,6 +73,8 @@ type visit struct {
 	ctx  context.Context
 	conn *sql.Conn
 	err  error
+	// spoilt keeps the connection from being used again.
+	spoilt bool
 }
 
 // visit returns the error of do, or else that of its first statement to fail.
@@ -78,11 +86,14 @@ func (s *server) visit(ctx context.Context, do func(*visit) error) error {
 		if err = do(v); err == nil {
 			err = v.err
 		}
+		if v.spoilt {
+			_ = conn.Raw(func(any) error { return sqldriver.ErrBadConn })
+		}
 	}
 	switch {
 	case isError(err, errNoSuchVariable):
 		return fmt.Errorf("%w: the driver is for MariaDB, and Oracle's MySQL needs hooks: %w", database.ErrUnsuitable, err)
-	case isError(err, errAccessDenied), isError(err, errNeedsPrivilege):
+	case isError(err, errAccessDenied, errNeedsPrivilege):
 		return fmt.Errorf("%w: check the URL's user and password, and grant it all privileges: %w", database.ErrUnsuitable, err)
 	}
 	return err
@@ -94,8 +105,14 @@ func (v *visit) do(statement string, args ...any) {
 	}
 }
 
-// hangUp keeps the connection from being used again.
-func (v *visit) hangUp() { _ = v.conn.Raw(func(any) error { return sqldriver.ErrBadConn }) }
+// forgive reports whether the last statement failed with one of these errors, and then lets the visit go on.
+func (v *visit) forgive(numbers ...uint16) bool {
+	if !isError(v.err, numbers...) {
+		return false
+	}
+	v.err = nil
+	return true
+}
 
 // rows gives each value as text, by its column's name. NULL is empty. No other statement can be sent until the last has been taken.
 func (v *visit) rows(query string, args ...any) iter.Seq[map[string]string] {
@@ -147,14 +164,22 @@ func (v *visit) isAsAtStart(name string) bool {
 	return v.row("SELECT global_value_origin AS origin FROM information_schema.system_variables WHERE variable_name = ?", name)["origin"] != "SQL"
 }
 
-func (v *visit) status(name string) string { return v.row("SHOW GLOBAL STATUS LIKE ?", name)["Value"] }
+func (v *visit) status(name string) string { return v.statuses(name)[name] }
+
+func (v *visit) statuses(pattern string) map[string]string {
+	values := map[string]string{}
+	for row := range v.rows("SHOW GLOBAL STATUS LIKE ?", pattern) {
+		values[row["Variable_name"]] = row["Value"]
+	}
+	return values
+}
 
 func refusalOf(err error) *mysql.MySQLError {
 	refusal, _ := errors.AsType[*mysql.MySQLError](err)
 	return refusal
 }
 
-func isError(err error, number uint16) bool {
+func isError(err error, numbers ...uint16) bool {
 	refusal := refusalOf(err)
-	return refusal != nil && refusal.Number == number
+	return refusal != nil && slices.Contains(numbers, refusal.Number)
 }

@@ -61,6 +61,9 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 
 | bug | what went wrong | now |
 |---|---|---|
+| [fenced-hold-resumes-a-restarted-database](fenced-hold-resumes-a-restarted-database.md) | with no pids hook, a lease resumed on a database that had lost writes | fixed |
+| [hold-stops-with-a-lapsed-lease](hold-stops-with-a-lapsed-lease.md) | an orderly stop after a lapse gave no last position | fixed |
+| [hold-reads-past-a-restart](hold-reads-past-a-restart.md) | the position of a database that had ended in its demotion was logged as final | fixed |
 | [quorum-is-not-undone](quorum-is-not-undone.md) | a quorum that was taken out of the file stayed in the database | fixed |
 | [foreign-data-is-touched](foreign-data-is-touched.md) | another shard's data, or data from before Tenure, was overwritten, relabelled or adopted | fixed |
 | [primary-outside-its-quorum](primary-outside-its-quorum.md) | a reload gave a primary a quorum of which it was no member | fixed |

@@ -9,4 +9,4 @@ A server that starts as a replica of nobody gives no copy, so saved logins, and 
 
 **Rejected.** Taking `FUNCTION FLUSH` from every user would have spared the wait, and would refuse a command that is harmless nearly always.
 
-**Tests.** `TestAPrimaryStartsAsAReplicaAfterAConfigRewrite` in `internal/database/redis`, and `TestAStandbyThatFallsIsToldOfOnce` in `internal/cli/sidecar`.
+**Tests.** `TestAPrimaryStartsAsAReplicaAfterAConfigRewrite` in `internal/database/redis`, and `TestAStandbyHasFallenUntilItIsBackOrBeginsAnew` in `internal/cli/sidecar`.

@@ -14,4 +14,4 @@ That memory ends with `hold`, so the cluster also never takes an empty offer for
 
 **The cost.** One more look at the database in each reading.
 
-**Tests.** `TestAStandbyThatFallsIsToldOfOnce` in `internal/cli/sidecar`, and `TestAcceptanceAnEmptiedStandbyElectsNoLaggard` in `verify/e2e`.
+**Tests.** `TestAStandbyHasFallenUntilItIsBackOrBeginsAnew` in `internal/cli/sidecar`, and `TestAcceptanceAnEmptiedStandbyElectsNoLaggard` in `verify/e2e`.

@@ -112,6 +112,7 @@ func (k *keeper) tellFall(ctx context.Context, seen database.Observation) error 
 	if seen.Data != database.Empty {
 		return errFallen
 	}
+	k.db.log().Warn("the database has lost data without a restart, and is empty")
 	k.guard.forget()
 	return nil
 }

@@ -26,8 +26,7 @@ type keeper struct {
 
 	// serving is set while the database leads. While the node has the lease, the database gives a position only then.
 	serving atomic.Pointer[reign]
-	// ledUnder is the last token under which the database has led. It is guarded by the turn.
-	ledUnder uint64
+	past    past
 	// offered is the last position that it gave as a standby.
 	offered  atomic.Pointer[client.Position]
 	instance instances

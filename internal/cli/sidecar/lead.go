@@ -31,20 +31,19 @@ func (f failedPromotion) Unwrap() error { return f.error }
 func (k *keeper) lead(lease *client.Lease) {
 	r := &reign{keeper: k, db: k.db.under(lease.Token()), lease: lease}
 	k.note((*standby).granted)
-	why, led := errBusy, false
+	why := errBusy
 	if k.awaitTurn() {
 		k.tryDemoteAfter(k.db.CheckTime) // An operator's move may have granted the shard with no reading, which would have tried the hook.
 		k.outwaitObstacle(lease)
 		why = cmp.Or(lease.Err(), askedToGo(k.life, lease), k.obstacle())
 		if why == nil {
 			why = r.run()
-			r.noteRestart()
+			r.noteEnd()
 		}
 		k.resolveDoubt(lease.Held) // If this reign never began, an earlier one may still be in doubt.
 		if !k.inDoubt() {
 			k.withdraw(lease.Context(), lease)
 		}
-		led = k.ledUnder == lease.Token() && !r.died
 		k.endTurn()
 	}
 	lapsed := lease.Err() != nil && errors.Is(why, lease.Err())
@@ -57,13 +56,9 @@ func (k *keeper) lead(lease *client.Lease) {
 		if r.died {
 			reason = client.ReplicaDown
 		}
-		_ = lease.ReleaseAs(context.WithValue(context.Background(), hasLed{}, led), reason) // It goes on by itself.
+		_ = lease.ReleaseAs(context.Background(), reason) // It goes on by itself.
 	}
 }
-
-// hasLed is a key in the context of a release, and so in that of the last reading of the position. Its value is true if the database has
-// led under that lease, and has not died since.
-type hasLed struct{}
 
 // releaseReason leaves most failures unexplained, since they may pass in a moment. The cluster paces the next tries.
 func releaseReason(why error) (reason client.ReleaseReason) {

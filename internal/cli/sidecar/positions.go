@@ -15,6 +15,9 @@ import (
 	"tenure/internal/database"
 )
 
+// forever is the patience of a reading for the cluster. The client gives up on one that hangs.
+const forever = math.MaxInt64
+
 func (db replica) askPosition(ctx context.Context, patience time.Duration) (position client.Position, err error) {
 	if !db.hasPosition() {
 		return client.Position{Bare: true}, nil
@@ -45,22 +48,21 @@ func (k *keeper) position(ctx context.Context) (position client.Position, err er
 			k.slowestReading.Store(max(k.slowestReading.Load(), int64(client.Now().Sub(began))))
 		}
 	}(client.Now())
-	led, last := ctx.Value(hasLed{}).(bool)
-	switch r := k.serving.Load(); {
-	case !led && (last || k.life.Err() != nil):
+	switch r, last := k.serving.Load(), client.LastUnder(ctx); {
+	case last != 0 && last != k.past.wholeUnder.Load(), last == 0 && k.life.Err() != nil:
 		return position, client.ErrReplicaDown // It has taken no writes that a shard should wait for, or has died.
 	case r != nil:
 		position, err = r.position(ctx)
 	case k.recall().leased:
 		return position, errors.New("the database is being promoted or demoted")
+	case last != 0:
+		if position, err = k.lastPosition(ctx); err != nil {
+			k.db.log().Warn("the last position is unread", "because", err)
+		}
 	default:
 		if position, err = k.standbysPosition(ctx); err != nil && k.answersAsBlank(ctx, err) {
 			return client.Position{}, nil
-		}
-		if err != nil && last { // A database that could not lead again, such as one that is stopped, may still tell where its writes end.
-			position, err = k.db.askPosition(ctx, math.MaxInt64)
-		}
-		if err != nil {
+		} else if err != nil {
 			k.db.log().Warn("declining", "because", err)
 		}
 	}
@@ -97,7 +99,7 @@ func (k *keeper) standbysPosition(ctx context.Context) (client.Position, error) 
 	}
 	for {
 		known := k.instance.known()
-		position, err := k.db.read(ctx, math.MaxInt64) // The client gives up on a hook that hangs.
+		position, err := k.db.read(ctx, forever)
 		if err == nil {
 			err = cmp.Or(k.checkWhole(position), k.verify(ctx))
 		}

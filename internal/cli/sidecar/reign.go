@@ -38,6 +38,9 @@ type reign struct {
 // run promotes the database and in the end demotes it. It returns the reason for that.
 func (r *reign) run() error {
 	k, db, lease := r.keeper, r.db, r.lease
+	if err := r.checkResumable(); err != nil {
+		return err
+	}
 	if err := k.declare(k.life, db, lease); err != nil {
 		return err
 	}
@@ -83,9 +86,9 @@ func (r *reign) run() error {
 		k.instance.wasRead(db.presentInstance())
 		monitored, killMonitor := db.startMonitor(lease)
 		defer killMonitor() // Only after the demotion, since the hook may have tied the database's life to its own.
-		k.ledUnder = lease.Token()
+		k.past.leads(lease.Token())
 		why = r.serve(monitored, promoter, dog, stirred)
-	} else if k.ledUnder != lease.Token() { // Otherwise the lease has resumed after a lapse.
+	} else if k.past.ledUnder != lease.Token() { // Otherwise the lease has resumed after a lapse.
 		why = failedPromotion{why}
 	}
 	db.log().Info("stepping down", "because", why)
@@ -136,16 +139,6 @@ func (r *reign) promote(p *promoter, tied instance) error {
 		return cmp.Or(k.checkWhole(present), database.ErrBehind)
 	}
 	return err
-}
-
-// noteRestart follows run. The hooks may have restarted the database in good order, and the cluster should hear of that before
-// the last position. A lease that resumes is then given up, since the database may lack writes that a standby has.
-func (r *reign) noteRestart() {
-	k := r.keeper
-	if len(r.sound.get()) == 0 || r.died || k.inDoubt() || !r.db.hasPosition() || r.db.findPids(context.Background()) != nil {
-		return
-	}
-	_ = k.noteInstance(r.lease.Context()) // If this fails, the next reading tries again.
 }
 
 // serve returns when the database has to be demoted, with the reason. stirred is when a stray last ran before the promotion.

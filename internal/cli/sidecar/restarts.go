@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/database"
 	"tenure/internal/process/procstat"
@@ -50,6 +49,13 @@ func (s *instances) isOwn(now client.Instant) bool {
 	until := s.ownUntil
 	s.ownUntil = 0
 	return now < until
+}
+
+// expectsOwn reports whether our own demotion may still be restarting the database.
+func (s *instances) expectsOwn(now client.Instant) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return now < s.ownUntil
 }
 
 func (s *instances) known() instance {
@@ -128,14 +134,22 @@ func (k *keeper) noteInstance(ctx context.Context) error {
 	return nil
 }
 
-func (k *keeper) tellRestart(ctx context.Context) error {
-	if err := k.node.Restarted(ctx, k.db.Shard); !isUnsupported(err) { // A cluster at version 9 has no quorum that it could bear on.
-		return err
+// noteStop returns once the cluster has heard, if the instance that it knows of has ended. Whatever is read afterwards is of another run, or
+// of files that may lack the last writes.
+func (k *keeper) noteStop(ctx context.Context) error {
+	k.instance.telling.Lock()
+	defer k.instance.telling.Unlock()
+	if known := k.instance.known(); known.pid == 0 || known.runs() || k.instance.expectsOwn(client.Now()) {
+		return nil
 	}
+	if err := k.tellRestart(ctx); err != nil {
+		return fmt.Errorf("tell the cluster that the database has stopped: %w", err)
+	}
+	k.instance.isKnown(instance{})
 	return nil
 }
 
-func isUnsupported(err error) bool { return pb.RefusalOf(err).GetReason() == pb.Reason_UNSUPPORTED }
+func (k *keeper) tellRestart(ctx context.Context) error { return k.node.Restarted(ctx, k.db.Shard) }
 
 // generation changes whenever the machine or any of the databases has restarted. It is zero if that could not be seen.
 // It is for the registration, which tells the cluster of the instances that run now.

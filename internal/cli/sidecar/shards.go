@@ -195,10 +195,7 @@ func (s *sidecar) join() (err error) {
 		c.Cluster.TLS = s.certs.ClientConfig()
 		go s.certs.Follow(s.running)
 	}
-	if s.node, err = client.Join(s.running, c); isUnsupported(err) && c.Generation != 0 { // The cluster is at version 9.
-		c.Generation = 0
-		s.node, err = client.Join(s.running, c)
-	}
+	s.node, err = client.Join(s.running, c)
 	return err
 }
 

@@ -235,6 +235,17 @@ func TestTheQuorumBetweenTwoIsKeptByEither(t *testing.T) {
 	}
 }
 
+func TestForeignDataIsNeverRebuilt(t *testing.T) {
+	for err, want := range map[error]chore{database.ErrForked: rebuild, database.ErrForeign: attend} {
+		s := standby{follows: true, rebuilds: true}
+		s.end(1, ending{chore: attend, holder: client.Route{Token: 1}, err: err})
+		s.judge(1)
+		if next, _ := s.begin(mono.Never); next != want || s.stance != (stance{true, pb.Replica_NEEDS_REBUILD}) {
+			t.Errorf("after %q it stands as %v, and its next chore is %v", err, s.stance, next)
+		}
+	}
+}
+
 // A holder whose commits wait for this standby would otherwise wait seconds longer.
 func TestARebuildThatOnlyWaitsForThePromotionIsSoonTriedAgain(t *testing.T) {
 	s, now := standby{follows: true, rebuilds: true}, client.Instant(1)

@@ -17,7 +17,7 @@ import (
 func TestAShardsFileIsReadAsPeopleSaveIt(t *testing.T) {
 	const clean = "# Ours.\norders priority=-2 max-lag=100 copies=2 members=a,b,c\n\nusers # The flags apply.\n"
 	want := []sidecar.Shard{
-		{Candidacy: client.Candidacy{Shard: "orders", Priority: -2, MaxLag: new(uint64(100))}, Quorum: client.Quorum{Members: []string{"a", "b", "c"}, Copies: 2}},
+		{Candidacy: client.Candidacy{Shard: "orders", Priority: -2, MaxLag: new(uint64(100)), Quorum: client.Quorum{Members: []string{"a", "b", "c"}, Copies: 2}}},
 		{Candidacy: client.Candidacy{Shard: "users", Priority: 5}},
 	}
 	wide, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)

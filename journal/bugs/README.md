@@ -61,6 +61,8 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 
 | bug | what went wrong | now |
 |---|---|---|
+| [redis-replaced-machine-still-confirms](redis-replaced-machine-still-confirms.md) | a replaced machine's Redis went on confirming in its successor's name | fixed |
+| [redis-standby-ignores-errors](redis-standby-ignores-errors.md) | a standby confirmed commands that it had failed to run | fixed |
 | [fenced-hold-resumes-a-restarted-database](fenced-hold-resumes-a-restarted-database.md) | with no pids hook, a lease resumed on a database that had lost writes | fixed |
 | [hold-stops-with-a-lapsed-lease](hold-stops-with-a-lapsed-lease.md) | an orderly stop after a lapse gave no last position | fixed |
 | [hold-reads-past-a-restart](hold-reads-past-a-restart.md) | the position of a database that had ended in its demotion was logged as final | fixed |

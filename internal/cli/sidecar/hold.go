@@ -130,9 +130,8 @@ func (h Host) command(role Role) *exec.Cmd {
 
 // A Shard is one that the node stands for.
 type Shard struct {
+	// The candidacy's quorum, unless it is zero, is also set whenever this node leads the shard.
 	client.Candidacy
-	// Quorum, unless it is zero, is told to the cluster whenever this node leads the shard.
-	Quorum client.Quorum
 	// Database is what its driver is opened with, if the hooks are Driven.
 	Database *url.URL
 }

@@ -26,7 +26,7 @@ type keeper struct {
 
 	// serving is set while the database leads. While the node has the lease, the database gives a position only then.
 	serving atomic.Pointer[reign]
-	past    past
+	last    lastReign
 	// offered is the last position that it gave as a standby.
 	offered  atomic.Pointer[client.Position]
 	instance instances

@@ -49,7 +49,7 @@ func (k *keeper) position(ctx context.Context) (position client.Position, err er
 		}
 	}(client.Now())
 	switch r, last := k.serving.Load(), client.LastUnder(ctx); {
-	case last != 0 && last != k.past.wholeUnder.Load(), last == 0 && k.life.Err() != nil:
+	case last != 0 && last != k.last.wholeUnder.Load(), last == 0 && k.life.Err() != nil:
 		return position, client.ErrReplicaDown // It has taken no writes that a shard should wait for, or has died.
 	case r != nil:
 		position, err = r.position(ctx)

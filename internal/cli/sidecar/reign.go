@@ -86,9 +86,9 @@ func (r *reign) run() error {
 		k.instance.wasRead(db.presentInstance())
 		monitored, killMonitor := db.startMonitor(lease)
 		defer killMonitor() // Only after the demotion, since the hook may have tied the database's life to its own.
-		k.past.leads(lease.Token())
+		k.last.leads(lease.Token())
 		why = r.serve(monitored, promoter, dog, stirred)
-	} else if k.past.ledUnder != lease.Token() { // Otherwise the lease has resumed after a lapse.
+	} else if k.last.ledUnder != lease.Token() { // Otherwise the lease has resumed after a lapse.
 		why = failedPromotion{why}
 	}
 	db.log().Info("stepping down", "because", why)

@@ -53,8 +53,9 @@ func (d *driver) restore(v *visit) error {
 
 // keep puts the quorum in force on the primary, and has each check keep it so.
 func (d *driver) keep(v *visit, token uint64, quorum client.Quorum) error {
-	d.quorum, d.users = quorum, nil
-	if err := d.admit(v, token, quorum); err != nil {
+	d.quorum = quorum
+	err := d.admit(v, token, quorum)
+	if d.users = nil; err != nil {
 		return err
 	}
 	v.config["min-replicas-to-write"] = standbysOf(quorum)

@@ -58,13 +58,23 @@ func (d *driver) follow(ctx context.Context, v *visit, holder database.Holder, i
 		_, err = v.do(nowhere)
 		return "connect", err
 	}
-	if link == "connect" || link == "connecting" && impatient {
-		if !impatient || holder.Quorum.Copies < 2 { // A member's first try needs no help.
-			d.enrol(ctx, net.JoinHostPort(host, port), holder.Token)
+	// By default a standby confirms a command that it has failed to run, as one does that has fewer databases or an older version.
+	if v.config["propagation-error-behavior"] == "ignore" {
+		if _, err := v.do(command{"CONFIG", "SET", "propagation-error-behavior", "panic-on-replicas"}); err != nil {
+			return "", err
 		}
-		if err = cmp.Or(v.forgetStandbys(0), v.letOthersReplicate()); err == nil {
-			_, err = v.do(nowhere, command{"CONFIG", "SET", "masteruser", user, "masterauth", d.standbyPassword()}, command{"REPLICAOF", host, port})
+	}
+	if link != "connect" && (link != "connecting" || !impatient) {
+		return link, nil
+	}
+	password := d.standbyPassword()
+	if v.config["tls-replication"] != "yes" { // The driver speaks no TLS.
+		if password, err = d.enrol(ctx, net.JoinHostPort(host, port), holder.Token, v.info["run_id"]); err != nil {
+			return "", fmt.Errorf("it cannot log in at %s: %w", holder.Address, err)
 		}
+	}
+	if err = cmp.Or(v.forgetStandbys(0), v.letOthersReplicate()); err == nil {
+		_, err = v.do(nowhere, command{"CONFIG", "SET", "masteruser", user, "masterauth", password}, command{"REPLICAOF", host, port})
 	}
 	return link, err
 }

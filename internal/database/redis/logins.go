@@ -18,23 +18,39 @@ import (
 //
 //	tenure-standby-5-db-2    db-2's login in the reign of token 5. Under a quorum it is on only if db-2 is a member.
 //	tenure-standby-5         It is there only while no quorum counts on a standby, and any node may use it to create its own login.
+//	tenure-standby-5+        A node uses it to claim its login for one run of its server, which shuts out any other that had the name.
 //
 // A primary that restarts has none of them, so it cannot hand an empty or stale data set to its standbys, even if it starts as a master.
 const userPrefix = "tenure-standby-"
 
 func enroller(token uint64) string           { return fmt.Sprint(userPrefix, token) }
+func claimer(token uint64) string            { return enroller(token) + "+" }
 func login(token uint64, node string) string { return enroller(token) + "-" + node }
 
 // standbyPassword is our own. If there is none, the server lets anybody in, but a standby names its user only together with a password.
 func (d *driver) standbyPassword() string { return cmp.Or(d.password, "none") }
 
+func hashed(password string) string { return fmt.Sprintf("#%x", sha256.Sum256([]byte(password))) }
+
 // allow leaves the connections of a user that already has these rights.
 func (d *driver) allow(user string, rights ...any) command {
-	return append(command{"ACL", "SETUSER", user, "on", fmt.Sprintf("#%x", sha256.Sum256([]byte(d.standbyPassword())))}, rights...)
+	return append(command{"ACL", "SETUSER", user, "on", hashed(d.standbyPassword())}, rights...)
 }
 
-func (d *driver) allowStandby(user string) command {
-	return d.allow(user, "+psync", "+sync", "+replconf", "+ping")
+// allowStandby leaves a login the passwords that it has in the first of the lists that has it, so that a claim stands.
+func (d *driver) allowStandby(user string, lists ...[]string) command {
+	allow := command{"ACL", "SETUSER", user, "on", "+psync", "+sync", "+replconf", "+ping"}
+	for _, rules := range slices.Concat(lists...) {
+		if words := strings.Fields(rules); words[1] == user {
+			for _, word := range words[2:] {
+				if strings.HasPrefix(word, "#") {
+					allow = append(allow, word)
+				}
+			}
+			return allow
+		}
+	}
+	return append(allow, hashed(d.standbyPassword()))
 }
 
 // admit returns once WAIT counts no replica that the quorum leaves out.
@@ -44,25 +60,28 @@ func (d *driver) admit(v *visit, token uint64, quorum client.Quorum) error {
 	if open {
 		door = d.allow(enroller(token), "+acl|setuser")
 	}
-	users, err := redis.Strings(v.do(door, command{"ACL", "USERS"}))
+	users, err := redis.Strings(v.do(door, command{"ACL", "LIST"}))
 	if err != nil {
 		return err
 	}
-	var commands []command
+	commands := []command{d.allow(claimer(token), "+acl|getuser", "+acl|setuser", "+client|kill")}
 	for _, member := range quorum.Members {
-		commands = append(commands, d.allowStandby(login(token, member)))
+		commands = append(commands, d.allowStandby(login(token, member), users, d.users))
 	}
-	for _, user := range users {
+	for _, rules := range users {
+		user := strings.Fields(rules)[1]
 		switch node, ours := strings.CutPrefix(user, login(token, "")); {
 		case ours && open:
-			commands = append(commands, d.allowStandby(user))
+			commands = append(commands, d.allowStandby(user, users))
 		case ours && !slices.Contains(quorum.Members, node): // It goes on trying, and so follows again once it is let in.
 			commands = append(commands, command{"ACL", "SETUSER", user, "off"}, command{"CLIENT", "KILL", "USER", user})
-		case !ours && !open: // A replica that was set up by hand, or a backup, can still take a copy, but cannot say that it has a write.
+		case !strings.HasPrefix(user, userPrefix) && !open: // A replica that was set up by hand, or a backup, can still take a copy, but cannot say that it has a write.
 			commands = append(commands, command{"ACL", "SETUSER", user, "-replconf"})
+		case !ours && user != claimer(token) && !open: // ACL LOAD has brought back a login of another reign.
+			commands = append(commands, command{"ACL", "DELUSER", user})
 		}
 	}
-	if _, err = v.do(append(commands, command{"PING"})...); err != nil || !open {
+	if _, err = v.do(commands...); err != nil || !open {
 		return err
 	}
 	return v.letOthersReplicate()
@@ -91,24 +110,43 @@ func keeps(users []string, token uint64, quorum client.Quorum) bool {
 	return !(quorum.Copies < 2 && lacks(enroller(token))) && !slices.ContainsFunc(quorum.Members, func(node string) bool { return lacks(login(token, node)) })
 }
 
-// enrol asks a holder for a login. That is refused until it has been promoted, and under a quorum. The standby's own try shows the outcome.
-func (d *driver) enrol(ctx context.Context, address string, token uint64) {
+// enrol asks a holder for a login, claims it for a run of our server, and returns its password. A holder that has yet to be promoted
+// refuses both, and under a quorum a holder gives no new login. The standby's own try then shows the outcome.
+func (d *driver) enrol(ctx context.Context, address string, token uint64, run string) (password string, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, followTime)
 	defer cancel()
 	conn, err := lookup.System.Dial(ctx, address)
 	if err != nil {
-		return
+		return "", err
 	}
 	defer conn.Close()
-	v := &visit{conn: redis.NewConn(conn, 0, 0)}
-	_ = v.until(ctx, func() error {
-		// The two go apart, since a server with no password would take the second from its default user.
-		if _, err := v.do(command{"AUTH", enroller(token), d.standbyPassword()}); err != nil {
+	v, user, password := &visit{conn: redis.NewConn(conn, 0, 0)}, login(token, d.node), d.standbyPassword()
+	// Each login goes apart from what follows it, since a server with no password would take that from its default user.
+	enters := func(door string) (bool, error) {
+		if _, err := v.do(command{"AUTH", door, d.standbyPassword()}); !isRefusal(err, "WRONGPASS") {
+			return err == nil, err
+		}
+		return false, nil
+	}
+	err = v.until(ctx, func() error {
+		open, err := enters(enroller(token))
+		if open {
+			_, err = v.do(d.allowStandby(user))
+		}
+		if err != nil {
 			return err
 		}
-		_, err := v.do(d.allowStandby(login(token, d.node)))
+		if claims, err := enters(claimer(token)); !claims {
+			return err
+		}
+		if found, err := v.do(command{"ACL", "GETUSER", user}); found == nil {
+			return err
+		}
+		password = hashed(password + run)
+		_, err = v.do(command{"ACL", "SETUSER", user, "resetpass", hashed(password)}, command{"CLIENT", "KILL", "USER", user})
 		return err
 	})
+	return password, err
 }
 
 // forgetStandbys disconnects those of any other reign.

@@ -132,7 +132,8 @@ func (v *visit) look() error {
 		command{"FUNCTION", "LIST", "LIBRARYNAME", library, "WITHCODE"},
 		command{"INFO", "server", "replication", "cluster", "keyspace"},
 		command{"CONFIG", "GET", "appendonly", "appendfsync", "no-appendfsync-on-rewrite", "repl-diskless-load", "replica-read-only",
-			"replica-serve-stale-data", "min-replicas-to-write", "maxmemory", "masteruser", "repl-ping-replica-period", "dir"},
+			"replica-serve-stale-data", "min-replicas-to-write", "maxmemory", "masteruser", "repl-ping-replica-period", "dir",
+			"propagation-error-behavior", "tls-replication"},
 	)
 	if err != nil {
 		return err

@@ -70,6 +70,40 @@ func TestAStrangerConfirmsNothingJustAfterAnACLLoad(t *testing.T) {
 	}
 }
 
+func TestAMachineThatHasBeenReplacedConfirmsNothing(t *testing.T) {
+	a, b, _ := trio(t)
+	successor := newReplica(t, "c")
+	successor.must(successor.Follow(a.ctx(), a.holder(5)))
+	a.must(a.Check(a.ctx()))
+	a.write("second", 2)
+	b.position(true)
+	successor.position(true)
+	a.confirmsNothing()
+}
+
+func TestAStandbyDoesNotConfirmACommandThatItCannotRun(t *testing.T) {
+	t.Parallel()
+	a, b := newReplica(t, "a", "databases 32"), newReplica(t, "b", "crash-log-enabled no")
+	a.lead(5, b)
+	a.write("first", 1)
+	if a.wait(command{"SELECT", 20}, command{"SET", "first", "of another database"}) > 0 {
+		t.Fatal("the write is confirmed")
+	}
+}
+
+func TestWaitInATransactionConfirmsNothingWithoutAStandby(t *testing.T) {
+	a, b, c := trio(t)
+	bug := known.Sometimes(t, "redis-retry-confirms-a-lost-write")
+	for _, standby := range []*replica{b, c} {
+		standby.process.Signal(syscall.SIGSTOP)
+		standby.process.AwaitStopped(time.Minute)
+	}
+	replies, err := redis.Values(a.do(command{"MULTI"}, command{"SET", "second", "x"}, command{"WAIT", 1, 1000}, command{"EXEC"}))
+	if a.must(err); replies[1] != int64(0) {
+		bug.Errorf("WAIT has counted %v frozen standbys", replies[1])
+	}
+}
+
 func TestACheckPutsTheQuorumsSettingsBack(t *testing.T) {
 	t.Parallel()
 	a := newReplica(t, "a")

@@ -9,8 +9,8 @@ import (
 	"tenure/client"
 )
 
-// past is what a keeper knows of the database's last reign. A lease may lapse, and be released or resume long afterwards.
-type past struct {
+// lastReign is what a keeper knows of the database's last reign. A lease may lapse, and be released or resume long afterwards.
+type lastReign struct {
 	// ledUnder is the last token under which the database has led. It is guarded by the turn.
 	ledUnder uint64
 	// wholeUnder is that token too, unless the database has died under it. A release of that token waits for its last position.
@@ -19,7 +19,7 @@ type past struct {
 	stoppedAt *client.Position
 }
 
-func (p *past) leads(token uint64) {
+func (p *lastReign) leads(token uint64) {
 	p.ledUnder = token
 	p.wholeUnder.Store(token)
 }
@@ -33,14 +33,14 @@ func (r *reign) noteEnd() {
 	k := r.keeper
 	switch {
 	case r.died:
-		k.past.wholeUnder.Store(0)
+		k.last.wholeUnder.Store(0)
 	case k.inDoubt():
-		k.past.stoppedAt = nil
+		k.last.stoppedAt = nil
 	case r.served == nil: // It has not led in this reign.
 	case r.db.restartsUnseen() && r.lease.Err() != nil:
-		k.past.stoppedAt = nil
+		k.last.stoppedAt = nil
 		if position, err := r.db.askPosition(k.life, r.db.CheckTime); err == nil {
-			k.past.stoppedAt = &position
+			k.last.stoppedAt = &position
 		}
 	case r.db.hasPosition() && r.db.hasPids():
 		_ = r.db.findPids(context.Background()) // It fails if the database has stopped.
@@ -54,11 +54,11 @@ func (r *reign) noteEnd() {
 // must still have all that it had then. If its restarts can be seen, the client gives the lease up by itself.
 func (r *reign) checkResumable() error {
 	k := r.keeper
-	if k.past.ledUnder != r.lease.Token() || !r.db.restartsUnseen() {
+	if k.last.ledUnder != r.lease.Token() || !r.db.restartsUnseen() {
 		return nil
 	}
 	present, err := r.db.askPosition(r.lease.Context(), r.db.CheckTime)
-	if stopped := k.past.stoppedAt; err == nil && stopped != nil && !isBelow(present, *stopped) {
+	if stopped := k.last.stoppedAt; err == nil && stopped != nil && !isBelow(present, *stopped) {
 		k.offered.Store(&present) // The promote hook checks that.
 		return nil
 	}

@@ -17,8 +17,12 @@ func TestNoVariableGivesAnOperatorsWord(t *testing.T) {
 			}
 		})
 	}
-	t.Setenv("TENURE_NO_WAIT", "true") // Other commands have this one.
+	t.Setenv("TENURE_NO_WAIT", "true") // Other commands have these.
+	t.Setenv("TENURE_FORCE", "true")
 	p := &program{}
+	if _, err := p.parser().Parse([]string{"lease", "retire", "orders"}); err != nil || p.Lease.Retire.Force {
+		t.Errorf("a variable forces a retirement: %v", err)
+	}
 	if _, err := p.parser().Parse([]string{"lease", "resume", "orders"}); err != nil || p.Lease.Resume.NoWait {
 		t.Errorf("`lease resume` takes --no-wait from a variable, or fails: %v", err)
 	}

@@ -221,7 +221,7 @@ func (c *holdCommand) Run(ctx context.Context, p *program) error {
 	}
 	host, closeLog := p.sidecarHost()
 	defer closeLog()
-	shards := &shardList{command: c, log: host.Log}
+	shards := &shardList{command: c, log: host.Log, certs: p.Certs}
 	if err := shards.load(); err != nil {
 		return err
 	}

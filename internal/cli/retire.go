@@ -19,7 +19,7 @@ const askAgainEvery = 200 * time.Millisecond
 
 type leaseRetire struct {
 	Shards       []string `arg:"" name:"shard" sep:"none"`
-	Force        bool     `xor:"how" help:"Revoke the leases of those that are held, and wait them out."`
+	Force        bool     `env:"-" xor:"how" help:"Revoke the leases of those that are held, and wait them out."`
 	KeepMetadata bool     `xor:"how" help:"Only end the grants. A holder keeps its lease."`
 	Undo         bool     `xor:"how" help:"Let the names be used again. Their metadata does not come back."`
 	DryRun       bool     `help:"Only check the names."`

@@ -27,6 +27,7 @@ import (
 type shardList struct {
 	command *holdCommand
 	log     *slog.Logger
+	certs   string
 	shards  atomic.Pointer[[]sidecar.Shard]
 	changed mailbox.Bell // It is nil without a file.
 }
@@ -51,11 +52,11 @@ func (l *shardList) load() error {
 			return fmt.Errorf("--database: %w", err)
 		}
 	}
-	if err := c.inspect(shards, false); err != nil {
-		return err
+	shards, err := l.inspect(shards)
+	if err == nil {
+		l.shards.Store(&shards)
 	}
-	l.shards.Store(&shards)
-	return nil
+	return err
 }
 
 func (l *shardList) reload() {
@@ -78,7 +79,7 @@ func (l *shardList) readFile() error {
 	defer file.Close()
 	shards, err := l.command.parseShards(file)
 	if err == nil {
-		err = l.command.inspect(shards, l.shards.Load() != nil)
+		shards, err = l.inspect(shards)
 	}
 	if err != nil {
 		return fmt.Errorf("the shards file %s: %w", l.command.ShardsFile, err)

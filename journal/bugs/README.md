@@ -61,6 +61,10 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 
 | bug | what went wrong | now |
 |---|---|---|
+| [force-comes-from-a-setting](force-comes-from-a-setting.md) | a setting that was meant for a ban forced a retirement | fixed |
+| [joint-stop-leaves-it-unled](joint-stop-leaves-it-unled.md) | a shard waited for a database that had been stopped together with its hold | fixed |
+| [standby-is-presumed-sound](standby-is-presumed-sound.md) | a standby that had never followed counted as sound after each change of holder or restart | fixed |
+| [reload-verifies-nothing](reload-verifies-nothing.md) | one wrong line stopped its shard at once, or every shard at the next start | fixed |
 | [redis-replaced-machine-still-confirms](redis-replaced-machine-still-confirms.md) | a replaced machine's Redis went on confirming in its successor's name | fixed |
 | [redis-standby-ignores-errors](redis-standby-ignores-errors.md) | a standby confirmed commands that it had failed to run | fixed |
 | [fenced-hold-resumes-a-restarted-database](fenced-hold-resumes-a-restarted-database.md) | with no pids hook, a lease resumed on a database that had lost writes | fixed |

@@ -92,6 +92,22 @@ func TestAcceptanceAReloadDoesNotTakeUpAWrongPassword(t *testing.T) {
 	p.answers(1, "/primary/orders", 200)
 }
 
+func TestAcceptanceAShardFailsOverWhenItsDatabaseIsStoppedWithHold(t *testing.T) {
+	p := newPair(t)
+	a := p.driven(1, "")
+	a.prints("msg=leading")
+	b := p.driven(2, "")
+	p.answers(2, "/replica/orders", 200)
+	b.server.freeze() // The primary waits for it before it ends.
+	a.says("OK", "SET", "key", "value")
+	a.server.signal(syscall.SIGTERM)
+	a.server.prints("Waiting for replicas")
+	terminated(p, a.process)
+	a.prints("stepping down")
+	b.server.thaw()
+	b.prints("msg=leading")
+}
+
 func TestAcceptanceAPrimaryThatSavesIsNotKilled(t *testing.T) {
 	p := newPair(t)
 	a := p.driven(1, "")

@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
+
+	"tenure/internal/network/certs"
 )
 
 // These tie what hold reads to the run of the database that it was read from.
@@ -65,6 +68,17 @@ func TestALeaseDoesNotResumeOnADatabaseThatHasLostWritesUnseen(t *testing.T) {
 			b.prints("msg=leading")
 		})
 	}
+}
+
+func TestAShardOutsideTheCertificateCostsOnlyItself(t *testing.T) {
+	p := pair{newCluster(t).secured().founded()}
+	p.write("shards", "carts\norders/1\n")
+	a := p.hold(withShardsFile, "a", "--promote=true", "--demote=true", "--stop=true",
+		"--certs", p.issue(certs.Request{Role: certs.Node, Name: "a", Prefixes: []string{"orders/"}}))
+	a.prints("msg=leading shard=orders/1")
+	a.prints("shard=carts.*FORBIDDEN")
+	a.signal(syscall.SIGHUP)
+	a.prints("keeping the shards in use.*carts.*certificate is only for")
 }
 
 // The quorum's other members have not both answered, so only a final position would let b lead.

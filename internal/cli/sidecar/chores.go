@@ -32,7 +32,7 @@ type tending struct {
 
 func (t *tending) init(h Hooks) {
 	t.noted = mailbox.NewBell()
-	t.standby = standby{follows: h.follows(), rebuilds: h.Rebuild != "", soonest: roundEvery}
+	t.standby = standby{follows: h.follows(), unproven: h.follows(), rebuilds: h.Rebuild != "", soonest: roundEvery}
 	if h.Driven {
 		t.standby.soonest = lookEvery
 	}

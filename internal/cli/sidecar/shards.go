@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/database"
 	"tenure/internal/network/certs"
@@ -132,12 +133,14 @@ func (k *keeper) start() {
 	k.keepers.Store(k.db.Shard, k)
 }
 
-// checkSuitable refuses databases that are set up wrongly, if that shows at the start. Later it only makes the node unfit.
+// checkSuitable fails if every database is set up wrongly. Otherwise such a database only makes the node unfit for its own shard.
 func (s *sidecar) checkSuitable() (err error) {
 	for _, shard := range slices.Sorted(maps.Keys(s.newest)) {
-		if trouble := s.newest[shard].recall().trouble; errors.Is(trouble, database.ErrUnsuitable) {
-			err = errors.Join(err, fmt.Errorf("shard %s: %w", shard, trouble))
+		trouble := s.newest[shard].recall().trouble
+		if !errors.Is(trouble, database.ErrUnsuitable) {
+			return nil
 		}
+		err = errors.Join(err, fmt.Errorf("shard %s: %w", shard, trouble))
 	}
 	return err
 }
@@ -203,15 +206,19 @@ func (s *sidecar) join() (err error) {
 func (s *sidecar) stand() error {
 	var all []client.Candidacy
 	for _, shard := range slices.Sorted(maps.Keys(s.newest)) {
-		all = append(all, s.newest[shard].wish().Candidacy)
+		candidacy := s.newest[shard].wish().Candidacy
+		after, _ := s.newest[shard].note(func(*standby) {})
+		candidacy.Condition = after.condition
+		all = append(all, candidacy)
 	}
-	if err := s.change(func() error { return s.node.Stand(s.running, all...) }); err != nil {
+	stood, err := s.standForAllowed(all)
+	if err != nil {
 		return err
 	}
-	s.options.Log.Info("standing", "node", s.node.Name(), "shards", len(all))
-	for _, candidacy := range all {
-		k := s.newest[candidacy.Shard]
-		s.watching.Go(func() { k.keepStanding(candidacy) })
+	s.options.Log.Info("standing", "node", s.node.Name(), "shards", len(stood))
+	for shard, k := range s.newest {
+		k.restand.Ring()
+		s.watching.Go(func() { k.keepStanding(stood[shard]) })
 	}
 	for {
 		enough := s.watchHolders(slices.Sorted(maps.Keys(s.newest)))
@@ -225,6 +232,24 @@ func (s *sidecar) stand() error {
 		}
 		enough()
 	}
+}
+
+// standForAllowed returns the candidacies that the cluster has taken. A shard that the node's certificate does not cover costs only itself.
+func (s *sidecar) standForAllowed(all []client.Candidacy) (map[string]client.Candidacy, error) {
+	stood := map[string]client.Candidacy{}
+	err := s.change(func() error { return s.node.Stand(s.running, all...) })
+	if pb.RefusalOf(err).GetReason() != pb.Reason_FORBIDDEN {
+		for _, candidacy := range all {
+			stood[candidacy.Shard] = candidacy
+		}
+		return stood, err
+	}
+	for _, candidacy := range all {
+		if s.change(func() error { return s.node.Stand(s.running, candidacy) }) == nil {
+			stood[candidacy.Shard], err = candidacy, nil
+		}
+	}
+	return stood, err
 }
 
 // takeUp makes the keepers match a new list of shards. It waits for nothing, so that one shard's trouble holds up no other.

@@ -47,6 +47,9 @@ type standby struct {
 	lost, rebuilding bool
 	// foreign means that its data is not known to be this shard's, so that no rebuild may erase it.
 	foreign bool
+	// unproven means that the database has not been seen to follow since hold began, or since it last had something wrong with it. A change
+	// of holder mends nothing.
+	unproven bool
 	// trouble is why the database could not lead, and troubleSince is when that was first so.
 	trouble      error
 	troubleSince client.Instant
@@ -183,9 +186,12 @@ func (s *standby) judge(now client.Instant) {
 		s.condition = pb.Replica_DOWN
 	case s.follows && s.holder.Token != 0 && s.failingSince != 0 && now.Sub(s.failingSince) >= timing.ReplicaWait:
 		s.condition = pb.Replica_BEHIND
+	case s.unproven && !s.following:
+		s.condition = pb.Replica_BEHIND
 	default:
 		s.condition = pb.Replica_CONDITION_UNSPECIFIED
 	}
+	s.unproven = s.follows && s.condition != pb.Replica_CONDITION_UNSPECIFIED
 }
 
 // why returns what keeps the database from being a sound standby.

@@ -209,7 +209,16 @@ func TestHowAStandbyStands(t *testing.T) {
 			w.route = client.Route{}
 			w.heardOf(w.route)
 			w.run(moment)
-		}, stance{}},
+		}, stance{false, pb.Replica_BEHIND}},
+		"it is back, and has yet to follow": {func(w *world) {
+			w.die()
+			w.run(moment)
+			w.up = true
+			w.examined(w.now, nil)
+			w.grant()
+			w.heardOf(w.route)
+			w.judge(w.now)
+		}, stance{false, pb.Replica_BEHIND}},
 	} {
 		w := newWorld(false)
 		w.grant()

@@ -6,6 +6,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
+	"tenure/internal/database"
 )
 
 // stepDown returns once the database does not lead, and either no promotion can change that or the lease has ended.
@@ -31,6 +32,8 @@ func (r *reign) stepDown(p *promoter, why error) {
 		k.instance.expectOwn(0)
 		db.stop()
 		r.died = r.died || db.Driven && releaseReason(why) != client.Planned // A planned handover waits for its last position.
+	} else if _, restarts := db.driver.(database.Restarter); db.Driven && !restarts {
+		r.noteDeath() // It may have been shutting down, as when it is stopped together with us.
 	}
 	if !over {
 		db.log().Info("waiting for the processes that the promote hook has left")

@@ -110,6 +110,9 @@ var (
 	ErrUnknown = errors.New("it is not yet known whose data it has")
 	// ErrBusy is Check's word for a database that is alive, and too busy to be checked.
 	ErrBusy = errors.New("the database is busy")
+	// ErrAlone is Check's word for a primary that may have confirmed writes which no standby has, and can still say how far it got. It is
+	// demoted at once, and the shard waits for its last position.
+	ErrAlone = errors.New("the database may have confirmed writes that no standby has")
 	// ErrUnsafe is Check's word for a primary that may confirm writes which a failover would lose. It is killed, and has no last position.
 	ErrUnsafe = errors.New("the database may confirm writes that its standbys cannot get")
 )

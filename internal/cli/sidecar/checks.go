@@ -73,7 +73,7 @@ func keepChecking(ctx context.Context, checkTime time.Duration, check func(conte
 			switch {
 			case r.err == nil:
 				failures, busy, passed = 0, 0, time.Now()
-			case errors.Is(r.err, database.ErrUnsafe):
+			case errors.Is(r.err, database.ErrUnsafe), errors.Is(r.err, database.ErrAlone):
 				failures = checkTries
 			case errors.Is(r.err, database.ErrBusy):
 				if busy += time.Since(r.began) + checkEvery; busy >= checkTime {

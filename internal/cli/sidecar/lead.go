@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tenure/client"
+	"tenure/internal/database"
 )
 
 // Why a lease is given up while it is still held.
@@ -63,7 +64,7 @@ func (k *keeper) lead(lease *client.Lease) {
 // releaseReason leaves most failures unexplained, since they may pass in a moment. The cluster paces the next tries.
 func releaseReason(why error) (reason client.ReleaseReason) {
 	switch {
-	case errors.Is(why, errYield), errors.Is(why, errLeaving):
+	case errors.Is(why, errYield), errors.Is(why, errLeaving), errors.Is(why, database.ErrAlone):
 		return client.Planned
 	case errors.Is(why, errMonitor), errors.Is(why, errDied):
 		return client.ReplicaDown

@@ -15,11 +15,12 @@ var harmless = regexp.MustCompile("(?is)^(use `[^`]*`; )?\\s*(/\\*[^!M].*?\\*/\\
 	`(FLUSH|(ANALYZE|OPTIMIZE)\s+TABLES?|DROP\s+(/\*!\d+\s+)?TEMPORARY)\b`)
 
 // excuser is the writer of an aside which says that all before it were harmless. That outlasts the logs that showed it.
-const excuser = "4294967295"
+// An aside of the accuser's records a crash that tables may not have survived: see brokenTables.
+const excuser, accuser = "4294967295", "4294967294"
 
 // takeNewID sets what new sessions write under.
 func (v *visit) takeNewID(domain string) {
-	v.do(fmt.Sprintf("SET GLOBAL server_id = %d, GLOBAL gtid_domain_id = %s", 1+rand.Uint32N(math.MaxUint32-1), domain))
+	v.do(fmt.Sprintf("SET GLOBAL server_id = %d, GLOBAL gtid_domain_id = %s", 1+rand.Uint32N(math.MaxUint32-2), domain))
 }
 
 // A bookmark is a place in the binary log before which all asides were harmless. It spares reading a whole file, and lets a search that was

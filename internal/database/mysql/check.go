@@ -16,9 +16,9 @@ import (
 )
 
 var (
-	errNotLeading = errors.New("it has become read-only, or semi-synchronous replication has been turned off")
-	errGaveUp     = errors.New("it has given up waiting for its standbys")
-	errGap        = errors.New("its binary log has been closed or reset, so it may have commits that no standby can get")
+	errNotLeading = errors.New("it has become read-only")
+	errGaveUp     = fmt.Errorf("%w: semi-synchronous replication has been turned off, or has timed out", database.ErrAlone)
+	errGap        = fmt.Errorf("%w: its binary log has been closed or reset", database.ErrAlone)
 )
 
 func (d *driver) Check(ctx context.Context) error {
@@ -31,8 +31,11 @@ func (d *driver) Check(ctx context.Context) error {
 
 func (d *driver) check(v *visit) error {
 	r := d.reign.Load()
-	if r == nil || !v.is("NOT @@read_only AND @@rpl_semi_sync_master_enabled") {
+	if r == nil || !v.is("NOT @@read_only") {
 		return cmp.Or(v.err, errNotLeading)
+	}
+	if !v.is("@@rpl_semi_sync_master_enabled") {
+		return cmp.Or(v.err, errGaveUp)
 	}
 	stalls := v.stalls()
 	if stalls {
@@ -63,8 +66,8 @@ func (d *driver) restoreSettings(v *visit, r *reign) error {
 		return nil
 	}
 	defer d.leading.Release(1)
-	if !v.is("@@global.server_id = " + r.writer) {
-		v.do("SET GLOBAL server_id = " + r.writer)
+	if !v.is("@@global.binlog_format = 'ROW' AND @@global.server_id = " + r.writer) {
+		v.do("SET GLOBAL binlog_format = 'ROW', GLOBAL server_id = " + r.writer)
 	}
 	if r.quorum.Copies < 2 {
 		return nil
@@ -109,7 +112,7 @@ func (d *driver) checkLog(v *visit, h history) error {
 	beyond := reached.busiest()
 	beyond.writer, beyond.number = h.id, beyond.number+math.MaxUint32
 	if v.do(unlogged+"UPDATE tenure.epoch SET gap = ?", join(reached.with(beyond).list())); v.err != nil {
-		return fmt.Errorf("%w: %w: %w", database.ErrUnsafe, errGap, v.err)
+		return fmt.Errorf("%w: its binary log has been closed or reset: %w", database.ErrUnsafe, v.err)
 	}
 	v.trySetReadOnly()
 	return errGap

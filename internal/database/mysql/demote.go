@@ -17,12 +17,13 @@ import (
 const (
 	others = `user NOT IN ('system user', 'event_scheduler') AND command <> 'Binlog Dump' AND
 		NOT (user = substring_index(user(), '@', 1) AND db <=> '` + driversDatabase + "')"
+	ofStandbys    = "user LIKE '" + userPrefix + "%'"
 	awaitsStandby = "coalesce(state, '') LIKE '%semi-sync ACK%'"
 	commits       = "(" + awaitsStandby + " OR state <=> 'Commit')"
-	definesData   = `info RLIKE '^\\s*(CREATE|ALTER|DROP|TRUNCATE|RENAME|GRANT|REVOKE|ANALYZE|OPTIMIZE|FLUSH)' AND state NOT LIKE 'Waiting for%lock'`
+	definesData   = `info RLIKE '^\\s*(CREATE|ALTER|DROP|TRUNCATE|RENAME|GRANT|REVOKE|ANALYZE|OPTIMIZE|FLUSH|XA)' AND state NOT LIKE 'Waiting for%lock'`
 )
 
-var errUnconfirmed = errors.New("it has logged a change of its schema that no standby has confirmed")
+var errUnconfirmed = errors.New("it has logged a change of its schema or an XA transaction that no standby has confirmed")
 
 func (v *visit) sessions(condition string) []map[string]string {
 	return slices.Collect(v.rows("SELECT id AS id, user AS user FROM information_schema.processlist WHERE id <> connection_id() AND " + condition))
@@ -61,14 +62,8 @@ func (d *driver) demote(v *visit) error {
 	if h.writable && v.isAsAtStart("READ_ONLY") {
 		v.do("SET GLOBAL init_slave = ?", startedWritable)
 	}
-	// The change waits for applications' locks and statements, so those are ended. A commit that waits for a standby would be confirmed if
-	// it were, and a session with a temporary table would log its end behind that.
-	for !v.trySetReadOnly() && v.err == nil {
-		if !v.stalls() {
-			v.kill(v.sessions(others + " AND NOT " + commits))
-		} else if v.closeGate(); len(v.sessions(definesData)) > 0 {
-			return cmp.Or(v.abandonCommits(), errUnconfirmed)
-		}
+	if err := d.setReadOnly(v, h); err != nil {
+		return err
 	}
 	v.confine()
 	v.do("SET GLOBAL gtid_domain_id = " + asideDomain)
@@ -85,6 +80,39 @@ func (d *driver) demote(v *visit) error {
 		v.takeNewID(asideDomain)
 	}
 	return nil
+}
+
+// setReadOnly ends the sessions whose locks and statements are in its way, but only while a standby is shown to answer. Any of them may
+// begin to commit just before it is ended, and MariaDB then confirms the rest of its group without waiting.
+func (d *driver) setReadOnly(v *visit, h history) error {
+	ctx, cancel := context.WithCancel(v.ctx)
+	defer cancel()
+	for !v.trySetReadOnly() && v.err == nil {
+		answered := make(chan error, 1)
+		go func() { answered <- d.visit(ctx, func(v *visit) error { return v.awaitStandby(h) }) }()
+		for began := time.Now(); len(answered) == 0; {
+			if v.stalls() {
+				if v.closeGate(); len(v.sessions(definesData)) > 0 {
+					return cmp.Or(v.abandonCommits(), errUnconfirmed)
+				}
+			}
+			if err := cmp.Or(v.err, local.Pause(ctx, began)); err != nil {
+				return err
+			}
+		}
+		if <-answered == nil {
+			v.kill(v.sessions(others + " AND NOT " + commits))
+		}
+	}
+	return v.err
+}
+
+// awaitStandby returns once one has confirmed a write of our own, if commits wait for any.
+func (v *visit) awaitStandby(h history) error {
+	if h.leads() && v.is("@@rpl_semi_sync_master_enabled AND @@rpl_semi_sync_master_timeout > 0") {
+		v.countReading()
+	}
+	return v.err
 }
 
 func (v *visit) trySetReadOnly() bool {

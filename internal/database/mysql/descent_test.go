@@ -3,9 +3,12 @@
 package mysql
 
 import (
+	"bytes"
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 
 	"tenure/client"
 	"tenure/internal/database"
@@ -106,6 +109,7 @@ func restoredPrimaryWaitsForItsPlace(a, b, c *replica) {
 	a.must(a.follow(b, 6))
 	b.write(10)
 	a.await("sum(n) = 12 FROM app.written")
+	a.await("@@gtid_binlog_pos = @@gtid_slave_pos")
 }
 
 func replaySkipsNoDomain(a, b, c *replica) {
@@ -228,12 +232,12 @@ func dumpMovesNothing(a, b, c *replica) {
 	c.await("token = 5 AND readings = 1 FROM tenure.epoch")
 	c.admin("SET sql_log_bin = 0", "UPDATE tenure.epoch SET shard = 'carts'")
 	a.must(a.Demote(a.ctx()))
-	a.lead(6) // Nothing has looked at c, and it goes on receiving.
-	c.await("@@gtid_slave_pos LIKE '%-6' OR @@gtid_slave_pos LIKE '%-6,%'")
-	b.must(b.follow(a, 6))
-	a.write(2)
+	for last := a.position(true); b.position(false) != last; {
+	}
+	b.lead(6, a) // Nothing has looked at c, and it goes on receiving through a.
+	b.write(2)
 	c.awaitRows(2)
-	c.fails(c.follow(a, 6), database.ErrOtherShard)
+	c.fails(c.follow(b, 6), database.ErrOtherShard)
 	c.await("NOT @@rpl_semi_sync_slave_enabled")
 }
 
@@ -245,7 +249,7 @@ func settingsAreOwnedOrAllowed(a, b, c *replica) {
 		}
 	}
 	b.admin("STOP SLAVE")
-	for setting, value := range map[string]string{"replicate_wild_do_table": "app.%", "slave_exec_mode": "IDEMPOTENT", "binlog_format": "STATEMENT"} {
+	for setting, value := range map[string]string{"replicate_wild_do_table": "app.%", "slave_exec_mode": "IDEMPOTENT"} {
 		b.must(b.exec("SET GLOBAL "+setting+" = ?", value))
 		refuses(b, setting)
 		b.must(b.exec("SET GLOBAL " + setting + " = " + map[bool]string{true: "''", false: "DEFAULT"}[value == "app.%"]))
@@ -293,4 +297,40 @@ func earlierReleasesRowWorks(a, b, c *replica) {
 	b.write(3)
 	a.awaitRows(3)
 	a.must(a.examine())
+}
+
+func crashForksOtherEngines(a, b, c *replica) {
+	a.admin("CREATE TABLE app.old ENGINE = MyISAM SELECT 1 AS n")
+	restart := func(r *replica) {
+		r.process.Signal(syscall.SIGTERM)
+		r.process.Wait()
+		r.start()
+	}
+	b.await("count(*) = 1 FROM app.old")
+	c.await("count(*) = 1 FROM app.old")
+	restart(b)
+	b.admin("FLUSH LOCAL BINARY LOGS")
+	b.must(b.examine())
+	c.kill()
+	c.start()
+	c.fails(c.examine(), errBrokenTables)
+	restart(c)
+	c.fails(c.examine(), errBrokenTables)
+}
+
+func damagedRelayLogIsNoTornEnd(a, b, c *replica) {
+	c.position(true)
+	b.admin("STOP SLAVE SQL_THREAD", "FLUSH RELAY LOGS")
+	a.admin("CREATE TABLE app.damaged (n INT)")
+	a.write(2)
+	known := a.position(false)
+	a.kill()
+	logs, err := filepath.Glob(b.dir + "/relay.0*")
+	b.must(err)
+	log, err := os.ReadFile(logs[len(logs)-1])
+	b.must(errors.Join(err, os.WriteFile(logs[len(logs)-1], bytes.ReplaceAll(log, []byte("damaged"), []byte("DAMAGED")), 0)))
+	if p := b.position(true); p.Offset+p.Unsure != known.Offset || p.Unsure == 0 {
+		b.t.Fatalf("it is at %v, and had confirmed %v", p, known)
+	}
+	b.fails(b.promote(6, client.Position{}), errStopped)
 }

@@ -104,8 +104,9 @@ func (d *driver) repoint(v *visit, holder *primary, follow database.Act) error {
 	if stuck != nil && slices.Contains(mismatches, h.standby["Last_SQL_Errno"]) {
 		return fmt.Errorf("%w: %w", database.ErrNeedsRebuild, stuck)
 	}
-	from := h.held().list()
+	from, password := h.held().list(), ""
 	err = holder.visit(v.ctx, func(source *visit) error {
+		password = source.takeOver(d.terms.Node)
 		theirs := source.history()
 		if aside := lastOf(theirs.logged, asideDomain); aside.number > 0 && theirs.domain != asideDomain {
 			from = append(from, aside) // They are not asked for, since the holder may have purged them.
@@ -119,14 +120,14 @@ func (d *driver) repoint(v *visit, holder *primary, follow database.Act) error {
 	if err != nil {
 		return err
 	}
-	if err := d.pointAt(v, holder.config.Addr, from); err != nil {
+	if err := d.pointAt(v, holder.config.Addr, password, from); err != nil {
 		return err
 	}
 	d.followed.Store(follow.Token)
 	return v.awaitReceiving()
 }
 
-func (d *driver) pointAt(v *visit, address string, from []gtid) error {
+func (d *driver) pointAt(v *visit, address, password string, from []gtid) error {
 	host, port, _ := net.SplitHostPort(address) // It was joined from these.
 	number, err := strconv.ParseUint(port, 10, 16)
 	if err != nil {
@@ -137,20 +138,25 @@ func (d *driver) pointAt(v *visit, address string, from []gtid) error {
 	v.do("SET GLOBAL sync_master_info = 1, GLOBAL sync_relay_log_info = 1, GLOBAL max_relay_log_size = 4 << 20")
 	// The applier would otherwise wait for standbys of its own.
 	v.do("SET GLOBAL rpl_semi_sync_master_enabled = 0, GLOBAL rpl_semi_sync_slave_enabled = 1, GLOBAL rpl_semi_sync_slave_kill_conn_timeout = 1")
+	v.do("SET GLOBAL binlog_format = 'MIXED'") // It then logs rows as rows, and the driver's statements as statements.
 	v.confine()
 	if d.vouch(v, from, asideDomain); v.err != nil {
 		return v.err
 	}
+	login := ""
+	if password != "" {
+		login = ", master_password = '" + password + "'"
+	}
 	change := func() {
-		v.steer("CHANGE MASTER TO master_host = ?, master_port = ?, master_user = ?, master_password = ?, master_use_gtid = slave_pos, "+
-			"master_connect_retry = 1, master_heartbeat_period = 1", host, number, userPrefix+d.terms.Node, d.config.Passwd)
+		v.steer("CHANGE MASTER TO master_host = ?, master_port = ?, master_user = ?, master_use_gtid = slave_pos, "+
+			"master_connect_retry = 1, master_heartbeat_period = 1"+login, host, number, userPrefix+d.terms.Node)
 	}
 	if change(); v.forgive(errMasterInfo) { // A crash in a promotion can leave the name of a relay log that has been deleted.
 		v.steer("RESET SLAVE ALL")
 		change()
 	}
 	if refusal := refusalOf(v.err); refusal != nil { // Its text may quote the password.
-		return fmt.Errorf("CHANGE MASTER has failed with the error %d, as it does if the password is over 96 bytes", refusal.Number)
+		return fmt.Errorf("CHANGE MASTER has failed with the error %d", refusal.Number)
 	}
 	v.steer("START SLAVE")
 	return v.err

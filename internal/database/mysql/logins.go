@@ -1,6 +1,7 @@
 package mysql
 
 import (
+	"crypto/rand"
 	"errors"
 	"slices"
 	"strings"
@@ -12,6 +13,9 @@ import (
 
 // A primary counts any standby's acknowledgement, so its accounts must say which standbys may connect. Each standby has an account of its
 // own, which is not replicated. Under a quorum the primary has only its members' accounts. Otherwise any node creates its own.
+//
+// A standby gives its account a new password whenever it is pointed at the holder. A server that once had its name, and still runs with no
+// `tenure hold`, can then confirm nothing.
 const userPrefix = "tenure-standby-"
 
 // withAccounts keeps a standby from creating its account while the quorum changes.
@@ -25,17 +29,17 @@ func (v *visit) withAccounts(do func()) {
 	}
 }
 
-// allow gives a node an account with our own password and hosts, unless it has that. CONNECTION ADMIN lets it through the gate.
-func (v *visit) allow(node, password string) {
+// allow gives a node an account with our own password and hosts, unless it has one. CONNECTION ADMIN lets it through the gate.
+func (v *visit) allow(node, password string, resetPassword bool) {
 	for _, missing := range slices.Collect(v.rows(`SELECT host AS host FROM mysql.user WHERE user = substring_index(user(), '@', 1) AND host NOT IN
-		(SELECT host FROM mysql.user WHERE user = ? AND authentication_string = password(?) AND BINARY concat('''', user, '''@''', host, '''') IN
-			(SELECT BINARY grantee FROM information_schema.user_privileges WHERE privilege_type = 'CONNECTION ADMIN'))`, userPrefix+node, password)) {
+		(SELECT host FROM mysql.user WHERE user = ? AND (NOT ? OR authentication_string = password(?)) AND BINARY concat('''', user, '''@''', host, '''') IN
+			(SELECT BINARY grantee FROM information_schema.user_privileges WHERE privilege_type = 'CONNECTION ADMIN'))`, userPrefix+node, resetPassword, password)) {
 		v.do(unlogged+"GRANT REPLICATION SLAVE, CONNECTION ADMIN ON *.* TO ?@? IDENTIFIED BY ?", userPrefix+node, missing["host"], password)
 	}
 }
 
 // admitMembers returns once no standby that the quorum leaves out is connected, or can connect. It comes after setQuorum.
-func (d *driver) admitMembers(v *visit, quorum client.Quorum) error {
+func (d *driver) admitMembers(v *visit, quorum client.Quorum, resetPasswords bool) error {
 	if quorum.Copies < 2 {
 		return v.err
 	}
@@ -47,7 +51,7 @@ func (d *driver) admitMembers(v *visit, quorum client.Quorum) error {
 	}
 	v.withAccounts(func() {
 		for _, member := range quorum.Members {
-			v.allow(member, d.config.Passwd)
+			v.allow(member, d.config.Passwd, resetPasswords)
 		}
 		for _, account := range strangers("mysql.user") {
 			v.do(unlogged+"DROP USER ?@?", account["user"], account["host"])
@@ -69,13 +73,28 @@ func (d *driver) admitMembers(v *visit, quorum client.Quorum) error {
 func (v *visit) enrol(node, password string) error {
 	v.withAccounts(func() {
 		if v.is("@@rpl_semi_sync_master_timeout = 0") {
-			v.allow(node, password)
+			v.allow(node, password, false)
 		}
 	})
 	if v.row("SELECT 1 FROM mysql.user WHERE user = ?", userPrefix+node) == nil && v.err == nil {
 		return errors.New("this node is not among the holder's members")
 	}
+	v.forgive(errLockWait) // Its login will show.
 	return v.err
+}
+
+// takeOver shuts every other server out of a node's account, and returns its new password. It returns none if the accounts are locked, as
+// by a GRANT that waits for this very standby. The standby then tries the one that it has.
+func (v *visit) takeOver(node string) (password string) {
+	password = rand.Text() + "-a1" // A server may require each kind of character.
+	for _, account := range slices.Collect(v.rows("SELECT host AS host FROM mysql.user WHERE user = ?", userPrefix+node)) {
+		v.do(unlogged+"ALTER USER ?@? IDENTIFIED BY ?", userPrefix+node, account["host"], password)
+	}
+	if v.forgive(errLockWait) {
+		return ""
+	}
+	v.do("KILL CONNECTION USER ?", userPrefix+node)
+	return password
 }
 
 // mayGrant reports whether we may create those accounts.

@@ -15,9 +15,9 @@
 package mysql
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"strconv"
 	"strings"
@@ -95,17 +95,25 @@ func (d *driver) vouch(v *visit, held []gtid, domain string) {
 		if v.takeNewID(domain); join(parse(v.row("SELECT @@gtid_slave_pos AS applied")["applied"])) != join(held) {
 			v.do("SET GLOBAL gtid_slave_pos = ?", join(held))
 		}
+		if len(held) > 0 && v.is("@@gtid_binlog_state = ''") { // It was restored, and a standby that asks for more than its log has must be refused.
+			v.do("SET GLOBAL gtid_binlog_state = ?", join(gtids{}.with(held...).list()))
+		}
 	})
 }
 
+// Processes goes by the thread that serves our connection. Several servers may write the same pid file.
 func (d *driver) Processes(ctx context.Context) ([]int, error) {
 	return d.process.Find(func() (pid int, err error) {
 		err = d.visit(ctx, func(v *visit) error {
-			text, err := os.ReadFile(v.row("SELECT @@pid_file AS path")["path"])
-			if err == nil {
-				pid, err = strconv.Atoi(strings.TrimSpace(string(text)))
+			thread := v.row("SELECT tid AS tid FROM information_schema.processlist WHERE id = connection_id()")["tid"]
+			status, err := os.ReadFile("/proc/" + thread + "/status")
+			if _, group, found := strings.Cut(string(status), "\nTgid:"); found {
+				pid, err = strconv.Atoi(strings.Fields(group)[0])
 			}
-			return cmp.Or(v.err, err)
+			if v.err == nil && err != nil {
+				return fmt.Errorf("find its thread, as tenure hold cannot if it is in a container: %v", err)
+			}
+			return nil
 		})
 		return pid, err
 	}, "mariadbd", "mysqld")
@@ -151,8 +159,7 @@ func (d *driver) Position(ctx context.Context, vacant bool) (position client.Pos
 // confirmedPosition returns the position of a write of our own. The binary log's end will not do, since a crash may roll that back, and
 // then no replica would reach it.
 func (v *visit) confirmedPosition(h history) client.Position {
-	v.writeAsServer()
-	v.do("UPDATE tenure.epoch SET readings = readings + 1 WHERE id = 1")
+	v.countReading()
 	// Under a backup's lock or in the middle of a dump, what was logged before has been confirmed unless it still waits.
 	if failure := v.err; v.forgive(errLockWait, errNoSuchTable) {
 		if v.stalls() {
@@ -161,6 +168,11 @@ func (v *visit) confirmedPosition(h history) client.Position {
 		return h.position()
 	}
 	return client.Position{Epoch: h.epoch(), Offset: h.held().with(parse(v.row("SELECT @@last_gtid AS gtid")["gtid"])...).sum()}
+}
+
+func (v *visit) countReading() {
+	v.writeAsServer()
+	v.do("UPDATE tenure.epoch SET readings = readings + 1 WHERE id = 1")
 }
 
 // writeAsServer has our session write as a new one would, and log statements, whose conditions each standby then tests for itself.

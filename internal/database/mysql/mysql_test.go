@@ -102,6 +102,11 @@ func TestMariaDB(t *testing.T) {
 		"a primary that is killed in DDL starts again":   primaryKilledInDDLStarts,
 		"a crash in DDL does not bar a start":            crashInDDLBarsNoStart,
 		"what an earlier release stored still works":     earlierReleasesRowWorks,
+		"a demotion cancels no commit":                   demotionCancelsNoCommit,
+		"a temporary table outlasts a standby's restart": temporaryTableOutlastsARestart,
+		"a replaced machine confirms nothing":            replacedMachineConfirmsNothing,
+		"a crash is a fork for other engines":            crashForksOtherEngines,
+		"a damaged relay log is no torn end":             damagedRelayLogIsNoTornEnd,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -549,7 +554,10 @@ func unsuitableServerIsRefused(a, b, _ *replica) {
 	refused(database.Examine(b.ctx(), b.open(password), b, client.Quorum{}), "read_only")
 }
 
-func longStatementIsEnded(a, _, _ *replica) {
+func longStatementIsEnded(a, b, _ *replica) {
+	var pidFile string // A neighbour may have the same.
+	a.must(a.pool.QueryRowContext(a.ctx(), "SELECT @@pid_file").Scan(&pidFile))
+	a.must(os.WriteFile(pidFile, fmt.Append(nil, b.process.Pid()), 0))
 	go a.exec("INSERT INTO app.written SELECT 2 + sleep(3600)")
 	a.awaitStatement("User sleep")
 	if pids, err := a.Processes(a.ctx()); len(pids) != 1 || pids[0] != a.process.Pid() {

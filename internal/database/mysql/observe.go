@@ -74,7 +74,7 @@ func (v *visit) doubtSinceRestart(h history) error {
 	if h.origin == "" && h.logged == nil && h.standby == nil && v.isAsAtStart("GTID_SLAVE_POS") { // With no mark, nothing else shows a backup's place.
 		return errNoPlace
 	}
-	return v.brokenXA()
+	return cmp.Or(v.brokenXA(), v.brokenTables(h))
 }
 
 func (d *driver) PrepareRebuild(ctx context.Context, holder database.Holder) (env []string, err error) {

@@ -64,14 +64,16 @@ func (d *driver) takeOffice(v *visit, h history, p database.Promotion) error {
 	}
 	// The standbys of a lease that resumes are still connected. They must connect again only if the primary had given up on them.
 	resumes := h.mark().number == p.Token && h.token == p.Token && h.gap == nil
-	if !resumes || p.Quorum.Copies > 1 && v.status("Rpl_semi_sync_master_status") != "ON" {
+	afresh := !resumes || p.Quorum.Copies > 1 && v.status("Rpl_semi_sync_master_status") != "ON"
+	if afresh {
 		v.do("SET GLOBAL rpl_semi_sync_master_enabled = 0") // The token waits for no standby. One that helps to confirm a later write has it by then.
-		v.kill(v.sessions("command = 'Binlog Dump' AND user LIKE '" + userPrefix + "%'"))
 	}
 	if d.vouch(v, held.list(), domain); h.mark().number == p.Token {
 		v.do("SET GLOBAL server_id = " + h.mark().writer)
 	}
-	// A session keeps the id and the domain that it began with. One that is still logging in has them already, and no user yet. So it is
+	// A statement may need a temporary table, which a standby loses when it restarts, and one that is ended halfway cannot be repeated.
+	v.do("SET GLOBAL binlog_format = 'ROW'")
+	// A session keeps the id, the domain and the format that it began with. One that is still logging in has them already, and no user yet. So it is
 	// ended too, though it may be a standby's driver.
 	v.kill(v.sessions(others))
 	if r.writer = v.row("SELECT @@global.server_id AS id")["id"]; h.mark().number != p.Token {
@@ -83,13 +85,16 @@ func (d *driver) takeOffice(v *visit, h history, p database.Promotion) error {
 	v.confine()
 	v.openGate()
 	v.setQuorum(p.Quorum)
-	if err := d.admitMembers(v, p.Quorum); err != nil {
+	if err := d.admitMembers(v, p.Quorum, afresh); err != nil {
 		return err
+	}
+	if afresh {
+		v.kill(v.sessions(ofStandbys))
 	}
 	held = held.with(gtid{tokenDomain, r.writer, p.Token})
 	r.reached.Store(&held)
 	d.reign.Store(r)
-	v.kill(v.sessions(others + " AND user <> 'unauthenticated user' AND user NOT LIKE '" + userPrefix + "%'")) // One that is in init_connect is on no list.
+	v.kill(v.sessions(others + " AND user <> 'unauthenticated user' AND NOT " + ofStandbys)) // One that is in init_connect is on no list.
 	v.do("SET GLOBAL read_only = 0")
 	return nil
 }
@@ -146,7 +151,7 @@ func (d *driver) SetQuorum(ctx context.Context, quorum client.Quorum) error {
 				r.quorum = quorum
 			}
 			v.setQuorum(quorum)
-			err = d.admitMembers(v, quorum)
+			err = d.admitMembers(v, quorum, false)
 			// A primary that has given up on its standbys waits again only once one has answered its latest write.
 			for began := time.Now(); err == nil && quorum.Copies > 1 && v.status("Rpl_semi_sync_master_status") != "ON"; {
 				v.confirmedPosition(h)

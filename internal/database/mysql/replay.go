@@ -88,7 +88,7 @@ func (c *catchUp) replay() error {
 	}
 	h := c.history(v)
 	stretches, received, whole := v.unapplied(h)
-	if c.received = received.with(c.received.list()...); !whole {
+	if c.received = received.with(h.received.list()...); !whole {
 		return fmt.Errorf("%w: its relay log lacks some transactions", errStopped)
 	}
 	for _, stretch := range stretches {
@@ -103,6 +103,9 @@ func (c *catchUp) replay() error {
 		if stretch.ends && !c.history(v).held().has(stretch.last) {
 			return cmp.Or(v.err, errStopped)
 		}
+	}
+	if !c.history(v).held().covers(h.received) { // What looked like a torn end was damage.
+		return cmp.Or(v.err, fmt.Errorf("%w: its relay log is damaged", errStopped))
 	}
 	return v.err
 }

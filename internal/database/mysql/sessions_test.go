@@ -5,9 +5,11 @@ package mysql
 import (
 	"database/sql"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"strings"
+	"time"
 
 	"tenure/internal/database"
 	"tenure/verify/known"
@@ -185,4 +187,52 @@ func crashInDDLBarsNoStart(a, b, c *replica) {
 			return
 		}
 	}
+}
+
+// The inserts queue behind an ALTER, and would run into their commits once that was ended.
+func demotionCancelsNoCommit(a, b, c *replica) {
+	b.position(true)
+	c.position(true)
+	app := a.login("app", "")
+	a.session(app, "BEGIN", "SELECT * FROM app.written")
+	a.session(app).start("ALTER TABLE app.written ADD note INT INVISIBLE")
+	a.awaitStatement("Waiting for table metadata lock")
+	var inserts []<-chan error
+	for n := 2; n < 42; n++ {
+		inserts = append(inserts, a.session(app).start(fmt.Sprintf("INSERT INTO app.written VALUES (%d)", n)))
+	}
+	a.await("count(*) = 41 FROM information_schema.processlist WHERE state = 'Waiting for table metadata lock'")
+	if a.Demote(a.within(time.Second)) == nil {
+		a.t.Error("it ended sessions while no standby answered")
+	}
+	a.kill()
+	for _, insert := range inserts {
+		if <-insert == nil {
+			a.t.Fatal("it confirmed what no standby has")
+		}
+	}
+}
+
+func temporaryTableOutlastsARestart(a, b, _ *replica) {
+	app := a.session(a.login("app", ""), "CREATE TEMPORARY TABLE app.staging (n INT)", "INSERT INTO app.staging VALUES (2)")
+	for known := a.position(false); b.position(false) != known; {
+	}
+	b.kill()
+	b.start()
+	b.must(b.follow(a, 5))
+	a.must(app.run("CREATE TEMPORARY TABLE IF NOT EXISTS app.staging (n INT)", "INSERT INTO app.staging VALUES (3)", "INSERT INTO app.written SELECT n FROM app.staging"))
+	b.await("max(n) = 3 FROM app.written")
+	b.awaitRows(3)
+}
+
+func replacedMachineConfirmsNothing(a, b, c *replica) {
+	c.position(true)
+	c.name = b.name
+	c.restartDriver()
+	c.must(c.follow(a, 5))
+	c.position(true)
+	go a.exec("INSERT INTO app.written VALUES (2)")
+	a.await("variable_value > 0 FROM information_schema.global_status WHERE variable_name = 'Access_denied_errors'")
+	a.awaitStatement("%semi-sync%")
+	b.awaitRows(1)
 }

@@ -20,7 +20,7 @@ var allowed = regexp.MustCompile(`^(BINLOG_(FORMAT|.*(SIZE|LIMIT|THRESHOLD|CHECK
 
 // flaw returns what to change in a server's settings, if anything.
 func (v *visit) flaw(h history, quorum client.Quorum) error {
-	set := v.row(`SELECT @@log_bin AND @@log_slave_updates AND @@gtid_strict_mode AS logs, @@init_slave AS note, @@global.binlog_format AS format,
+	set := v.row(`SELECT @@log_bin AND @@log_slave_updates AND @@gtid_strict_mode AS logs, @@init_slave AS note,
 		@@sync_binlog = 1 AND @@sync_relay_log = 1 AS syncs, @@innodb_flush_log_at_trx_commit AS flush, @@relay_log_recovery = 1 AS drops`)
 	var change string
 	switch {
@@ -30,8 +30,6 @@ func (v *visit) flaw(h history, quorum client.Quorum) error {
 		change = "set `log_bin`, `log_slave_updates` and `gtid_strict_mode`, or its replicas cannot be compared"
 	case !v.logs():
 		change = "make room for its binary log and restart it, since it has turned logging off"
-	case set["format"] == "STATEMENT":
-		change = "set `binlog_format` to ROW or MIXED, or its replicas can differ"
 	case !v.mayGrant():
 		change = "grant the URL's user all privileges `WITH GRANT OPTION`, since it creates the standbys' accounts"
 	case quorum.Copies == 0:

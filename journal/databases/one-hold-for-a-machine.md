@@ -18,7 +18,7 @@ ran a failing stop hook for ever, kept its lease, and counted as leading.
 | The next `hold` found an earlier watchdog by its command line, and took its every stirring for a demotion | A watch takes a post, so an old watchdog that is busy with one shard bars only that one |
 | To close the fuse's pipe killed the database | Another shard's hook has copies of the pipe until it execs, so the watch writes to the pipe too |
 
-One gap is new. If the watchdog is killed while such a hook is frozen between its fork and its exec, the kernel kills nothing until that ends. That was reasoned, and not seen.
+One gap is new. If the watchdog is killed while such a hook is frozen between its fork and its exec, the kernel kills nothing until that ends. That was reasoned, and not seen. It has [since been closed](../bugs/pids-miss-the-database.md).
 The other price is that a watchdog's death now ends every reign of the node.
 
 **Hooks queue, and keep their place only while they want the CPU.** A plain semaphore would let a few hooks that hang shut out the rest. A place that lasts a fixed time is too long for hooks that wait for a

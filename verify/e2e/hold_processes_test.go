@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -82,8 +83,10 @@ func TestNoSessionOutlivesTheKillOfItsServer(t *testing.T) {
 func watchdogsFiles(hold *process) (most int) {
 	for pid, command := range descendants(hold.cmd.Process.Pid) {
 		if strings.HasPrefix(command, "tenure watchdog") {
-			files, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", pid)) // It may be a hook that has yet to exec.
-			most = max(most, len(files))
+			for _, table := range must(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/fd", pid))) {
+				files, _ := os.ReadDir(table) // The thread may have ended.
+				most = max(most, len(files))
+			}
 		}
 	}
 	return most

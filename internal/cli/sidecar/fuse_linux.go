@@ -27,6 +27,7 @@ import (
 type fuse struct {
 	timer int32
 	pipes map[int][2]int // By the process that each would kill.
+	asked []int          // What it was last set to.
 }
 
 func newFuse() (*fuse, error) {
@@ -43,8 +44,19 @@ func newFuse() (*fuse, error) {
 }
 
 // set says which processes are to be killed, and when at the latest. A negative id is a process group's. The workers are tied only while the
-// ties take less than half of this process's files, so that they cannot keep it from watching another shard, or from running a hook.
-func (f *fuse) set(pids, workers []int, at client.Instant) error {
+// ties take less than half of the files that may be open, so that they cannot keep another shard's database from being tied.
+func (f *fuse) set(pids, workers []int, at client.Instant) (err error) {
+	if all := slices.Concat(pids, workers); !slices.Equal(all, f.asked) {
+		if inVault(func() { err = f.tieOnly(pids, workers) }); err != nil {
+			f.asked = nil
+			return err
+		}
+		f.asked = all
+	}
+	return f.setTimer(max(at, 1))
+}
+
+func (f *fuse) tieOnly(pids, workers []int) error {
 	var files unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files) // It cannot fail.
 	wanted := map[int]bool{}
@@ -63,7 +75,7 @@ func (f *fuse) set(pids, workers []int, at client.Instant) error {
 			f.untie(pid)
 		}
 	}
-	return f.setTimer(max(at, 1))
+	return nil
 }
 
 // filesInTies counts those of all fuses.
@@ -71,11 +83,13 @@ var filesInTies atomic.Int64
 
 // blow kills the processes now.
 func (f *fuse) blow() {
-	for pid, ends := range f.pipes {
-		// A write sends the signal too. To close is not enough while another shard's hook, which has yet to exec, has copies of the ends.
-		_, _ = unix.Write(ends[1], []byte{0})
-		f.close(pid)
-	}
+	inVault(func() {
+		for pid, ends := range f.pipes {
+			// A write sends the signal too. Without a vault, a hook that has yet to exec may have copies of the ends.
+			_, _ = unix.Write(ends[1], []byte{0})
+			f.close(pid)
+		}
+	})
 }
 
 // discard spares the processes, and gives the timer back to the kernel.
@@ -86,10 +100,9 @@ func (f *fuse) discard() {
 
 // defuse spares all the processes, and stops the timer.
 func (f *fuse) defuse() {
-	for pid := range f.pipes {
-		f.untie(pid)
-	}
-	_ = f.setTimer(0) // It is ours, and zero is a valid time.
+	_ = f.setTimer(0)                           // It is ours, and zero is a valid time.
+	inVault(func() { _ = f.tieOnly(nil, nil) }) // Only a new tie can fail.
+	f.asked = nil
 }
 
 // setTimer says when the kernel is to kill this process. Zero means never.
@@ -115,6 +128,12 @@ func (f *fuse) tie(pid int) error {
 // abortWithUs has the kernel abort a promotion, as promotion.abort does, when untie is called or when this process ends in any way. If the
 // process ends, the kernel also sends the promoter watchdogsDeath.
 func abortWithUs(promoter int) (untie func(), err error) {
+	var closePipes func()
+	inVault(func() { closePipes, err = tiePromoter(promoter) })
+	return func() { inVault(closePipes) }, err
+}
+
+func tiePromoter(promoter int) (untie func(), err error) {
 	var pipes [][2]int
 	closePipes := func() {
 		for i, ends := range pipes {

@@ -54,6 +54,8 @@ func (*brand) close()                                    {}
 
 type fuse struct{}
 
+func openVault() {}
+
 func newFuse() (*fuse, error) { return nil, errors.ErrUnsupported }
 
 func (*fuse) set(_, _ []int, _ client.Instant) error { return errors.ErrUnsupported }

@@ -32,6 +32,7 @@ func Watch(host Host, controlFile *os.File) error {
 		return fmt.Errorf("the watchdog's socket: %w", err)
 	}
 	defer control.Close()
+	openVault()
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	shared := newWatchShares(ctx, host)

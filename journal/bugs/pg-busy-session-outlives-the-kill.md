@@ -8,10 +8,12 @@
 
 **The fix.** The keeper and the watchdog each follow the *family* of the named processes, which has all their descendants, and keeps them when their parent dies. A kill first stops every member that may have children, looks again until it finds no new one, kills them all, and waits for each. A driver may then name orphans that were born too late to be seen, as PostgreSQL's does by its directory. There is no limit on the number.
 
+A process that is stuck on a hung disk may never end. The first version waited for that, and so kept the lease for good. The kernel runs no more of a program once it has accepted its SIGKILL, so after `--stop-time` such a process counts as stopped.
+
 For when only the kernel is left, the watchdog ties each new descendant to the fuse within a tenth of a second, or half a second for a database's first child. It does so while the ties take less than half of its files. A session that is younger than that when `hold` and the watchdog both die is not killed. It must also be inside a long statement before it next waits, since it then notices that the postmaster has gone.
 
 **Cost.** The watchdog reads one file of `/proc` twice a second for each primary, or ten times for one with children, and keeps two files for each process. Workers are looked into only at a kill.
 
 **Rejected.** A cgroup needs delegation, and somebody alive to write to `cgroup.kill`. To know orphans by their program and directory would, for any database, also kill a second Redis in the same folder.
 
-**Tests.** `TestNoSessionOutlivesTheKillOfItsServer` in `verify/e2e`. `TestAKillEndsEveryProcessThatTheDatabaseHas` and `TestAKillEndsASessionThatBeganJustBeforeItsServersDeath` in `internal/cli/sidecar`.
+**Tests.** `TestNoSessionOutlivesTheKillOfItsServer` in `verify/e2e`. `TestAKillEndsEveryProcessThatTheDatabaseHas`, `TestAKilledDatabaseThatCannotEndCountsAsStopped` and `TestAKillEndsASessionThatBeganJustBeforeItsServersDeath` in `internal/cli/sidecar`.

@@ -6,11 +6,15 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"tenure/client"
 )
@@ -90,6 +94,26 @@ func TestAKillEndsASessionThatBeganJustBeforeItsServersDeath(t *testing.T) {
 	db.driver = orphanage{all: []instance{session}}
 	if err := db.force(t.Context()); err != nil || session.runs() {
 		t.Errorf("the session runs: %v: %v", session.runs(), err)
+	}
+}
+
+// A debugger holds the server in its exit, as a disk that hangs would.
+func TestAKilledDatabaseThatCannotEndCountsAsStopped(t *testing.T) {
+	server := startToy(t)
+	db := replica{named: new(named), Hooks: Hooks{Driven: true}}
+	db.named.set([]int{server.Process.Pid})
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if _, _, errno := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_SEIZE, uintptr(server.Process.Pid), 0, unix.PTRACE_O_TRACEEXIT, 0, 0); errno != 0 {
+		t.Skip("this needs ptrace:", errno)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), feedEvery)
+	defer cancel()
+	if err := db.kill(ctx); err != nil {
+		t.Error(err)
+	}
+	for db.named.oldest().runs() && pause(t.Context(), time.Millisecond) == nil { // It can be let go only once it has stopped there.
+		_ = unix.PtraceDetach(server.Process.Pid)
 	}
 }
 

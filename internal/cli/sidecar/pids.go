@@ -150,25 +150,33 @@ func (n *named) oldest() instance { return cmp.Or(n.instances()...) }
 // A bereaved driver finds the processes that a server has left behind, even those that were born just before its death.
 type bereaved interface{ Orphans() ([]int, error) }
 
-// kill returns nil once every process of a driver's database has ended.
+// kill returns nil once no process of a driver's database can run again. It waits for their end only until ctx ends: one that is stuck on a
+// disk may never end, but the kernel runs no more of its program once it has accepted the SIGKILL.
 func (db replica) kill(ctx context.Context) error {
 	if len(db.named.instances()) == 0 {
 		return errNamesNone
 	}
-	for all := db.named.family.halt(); ; {
+	doomed := map[int]bool{}
+	for all, needed := db.named.family.halt(), db.named.instances(); len(needed) > 0; all = slices.Clone(needed) {
 		for _, i := range doom(all) {
+			doomed[i.pid] = true
 			i.awaitEnd(ctx)
 		}
+		if spared := slices.IndexFunc(needed, func(i instance) bool { return !doomed[i.pid] && i.runs() }); spared >= 0 {
+			return fmt.Errorf("process %d cannot be killed", needed[spared].pid)
+		}
 		driver, ok := db.driver.(bereaved)
-		if !ok || ctx.Err() != nil {
-			return ctx.Err()
+		if !ok {
+			break
 		}
 		orphans, err := driver.Orphans()
-		if err != nil || len(orphans) == 0 {
+		if err != nil {
 			return err
 		}
-		all, _ = instancesOf(orphans) // One that cannot be looked at is still killed by its id.
+		needed, _ = instancesOf(slices.DeleteFunc(orphans, func(pid int) bool { return doomed[pid] })) // One that cannot be looked at is killed by its id.
+		needed = slices.DeleteFunc(needed, func(i instance) bool { return !i.runs() })
 	}
+	return nil
 }
 
 // findPids runs the pids hook, if there is one. If that fails, the database could not be killed, and the last answer stands.

@@ -61,6 +61,7 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 
 | bug | what went wrong | now |
 |---|---|---|
+| [redis-standbys-cannot-log-in](redis-standbys-cannot-log-in.md) | under TLS or dual channels, no Redis standby ever followed | fixed |
 | [force-comes-from-a-setting](force-comes-from-a-setting.md) | a setting that was meant for a ban forced a retirement | fixed |
 | [joint-stop-leaves-it-unled](joint-stop-leaves-it-unled.md) | a shard waited for a database that had been stopped together with its hold | fixed |
 | [standby-is-presumed-sound](standby-is-presumed-sound.md) | a standby that had never followed counted as sound after each change of holder or restart | fixed |

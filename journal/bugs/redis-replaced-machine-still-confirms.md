@@ -11,7 +11,7 @@ A check that makes the logins again after `ACL LOAD` gives them the passwords th
 
 **Rejected.** If the primary kept only a name's newest connection, the old server would be the newest a second later. If `hold` stopped its standby from receiving when it ends, that would miss a `hold` that is killed, and stall writes during an upgrade.
 
-**What is left.** There is no claim under `tls-replication`, or at a holder of 699a9561. A successor that is given a backup, and never reaches the holder, claims nothing either, and is shown as behind.
+**What is left.** There is no claim from a server whose TLS key has a password, or at a holder of 699a9561. A successor that is given a backup, and never reaches the holder, claims nothing either, and is shown as behind.
 
 **The cost.** One more connection to the holder before each try to follow.
 

@@ -3,6 +3,7 @@ package redis
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"time"
@@ -67,11 +68,11 @@ func (d *driver) follow(ctx context.Context, v *visit, holder database.Holder, i
 	if link != "connect" && (link != "connecting" || !impatient) {
 		return link, nil
 	}
-	password := d.standbyPassword()
-	if v.config["tls-replication"] != "yes" { // The driver speaks no TLS.
-		if password, err = d.enrol(ctx, net.JoinHostPort(host, port), holder.Token, v.info["run_id"]); err != nil {
-			return "", fmt.Errorf("it cannot log in at %s: %w", holder.Address, err)
-		}
+	password, err := d.enrol(ctx, v, net.JoinHostPort(host, port), holder.Token)
+	if errors.Is(err, errNoCertificate) {
+		password = d.standbyPassword()
+	} else if err != nil {
+		return "", fmt.Errorf("it cannot log in at %s: %w", holder.Address, err)
 	}
 	if err = cmp.Or(v.forgetStandbys(0), v.letOthersReplicate()); err == nil {
 		_, err = v.do(nowhere, command{"CONFIG", "SET", "masteruser", user, "masterauth", password}, command{"REPLICAOF", host, port})

@@ -112,7 +112,7 @@ func keeps(users []string, token uint64, quorum client.Quorum) bool {
 
 // enrol asks a holder for a login, claims it for a run of our server, and returns its password. A holder that has yet to be promoted
 // refuses both, and under a quorum a holder gives no new login. The standby's own try then shows the outcome.
-func (d *driver) enrol(ctx context.Context, address string, token uint64, run string) (password string, _ error) {
+func (d *driver) enrol(ctx context.Context, own *visit, address string, token uint64) (password string, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, followTime)
 	defer cancel()
 	conn, err := lookup.System.Dial(ctx, address)
@@ -120,6 +120,9 @@ func (d *driver) enrol(ctx context.Context, address string, token uint64, run st
 		return "", err
 	}
 	defer conn.Close()
+	if conn, err = own.asReplica(conn); err != nil {
+		return "", err
+	}
 	v, user, password := &visit{conn: redis.NewConn(conn, 0, 0)}, login(token, d.node), d.standbyPassword()
 	// Each login goes apart from what follows it, since a server with no password would take that from its default user.
 	enters := func(door string) (bool, error) {
@@ -142,7 +145,7 @@ func (d *driver) enrol(ctx context.Context, address string, token uint64, run st
 		if found, err := v.do(command{"ACL", "GETUSER", user}); found == nil {
 			return err
 		}
-		password = hashed(password + run)
+		password = hashed(password + own.info["run_id"])
 		_, err = v.do(command{"ACL", "SETUSER", user, "resetpass", hashed(password)}, command{"CLIENT", "KILL", "USER", user})
 		return err
 	})

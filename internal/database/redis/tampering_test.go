@@ -5,6 +5,7 @@ package redis
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/url"
 	"os"
@@ -18,6 +19,7 @@ import (
 
 	"tenure/client"
 	"tenure/internal/database"
+	"tenure/internal/network/certs"
 	"tenure/verify/known"
 	"tenure/verify/rig"
 )
@@ -102,6 +104,25 @@ func TestWaitInATransactionConfirmsNothingWithoutAStandby(t *testing.T) {
 	if a.must(err); replies[1] != int64(0) {
 		bug.Errorf("WAIT has counted %v frozen standbys", replies[1])
 	}
+}
+
+func TestAStandbyGetsItsLoginOverTLS(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	authority, err := certs.NewAuthority(dir)
+	if err == nil {
+		err = authority.Issue(dir+"/own", certs.Request{Role: certs.Server, Name: "a"})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	settings := fmt.Sprintf("tls-port 16380\ntls-replication yes\ntls-ca-cert-file %s/ca.crt\ntls-cert-file %[1]s/tls.crt\ntls-key-file %[1]s/tls.key", dir+"/own")
+	a, b := newReplica(t, "a", settings), newReplica(t, "b", settings)
+	a.must(a.Promote(a.ctx(), database.Promotion{Token: 5, Held: func() error { return nil }}))
+	holder := a.holder(5)
+	holder.Address = a.host + ":16380"
+	b.must(b.Follow(b.ctx(), holder))
+	a.write("first", 1)
 }
 
 func TestACheckPutsTheQuorumsSettingsBack(t *testing.T) {

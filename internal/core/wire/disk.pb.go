@@ -3311,7 +3311,9 @@ type Identity struct {
 	// The Census whose answer began its run, while that has no seat. It is of use only to a process that goes on with the same run.
 	Census []byte `protobuf:"bytes,7,opt,name=census,proto3" json:"census,omitempty"`
 	// The id of the volume on which it last had a seat, or zero if that had none.
-	Volume        uint64 `protobuf:"fixed64,8,opt,name=volume,proto3" json:"volume,omitempty"`
+	Volume uint64 `protobuf:"fixed64,8,opt,name=volume,proto3" json:"volume,omitempty"`
+	// Its state was fetched from one server, and has yet to be compared with a second's.
+	Copied        bool `protobuf:"varint,9,opt,name=copied,proto3" json:"copied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3393,6 +3395,13 @@ func (x *Identity) GetVolume() uint64 {
 		return x.Volume
 	}
 	return 0
+}
+
+func (x *Identity) GetCopied() bool {
+	if x != nil {
+		return x.Copied
+	}
+	return false
 }
 
 // HighWater is what a server has been known to hold on disk. A disk with less has forgotten.
@@ -4293,7 +4302,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x0fKeyspaceSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12\x17\n" +
-	"\aused_at\x18\x03 \x01(\x04R\x06usedAt\"\x98\x02\n" +
+	"\aused_at\x18\x03 \x01(\x04R\x06usedAt\"\xb0\x02\n" +
 	"\bIdentity\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -4303,7 +4312,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\vcommit_hint\x18\x06 \x01(\v2\x14.tenure.wire.EntryIDR\n" +
 	"commitHint\x12\x16\n" +
 	"\x06census\x18\a \x01(\fR\x06census\x12\x16\n" +
-	"\x06volume\x18\b \x01(\x06R\x06volumeJ\x04\b\x05\x10\x06\"\x81\x01\n" +
+	"\x06volume\x18\b \x01(\x06R\x06volume\x12\x16\n" +
+	"\x06copied\x18\t \x01(\bR\x06copiedJ\x04\b\x05\x10\x06\"\x81\x01\n" +
 	"\tHighWater\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\x06R\x06server\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +

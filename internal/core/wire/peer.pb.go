@@ -1146,8 +1146,12 @@ type Digest struct {
 	// The mark that package lineage has for that entry.
 	History []byte `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
 	// The newest that the sender's build knows.
-	Version       uint32 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
-	Sum           uint32 `protobuf:"fixed32,5,opt,name=sum,proto3" json:"sum,omitempty"`
+	Version uint32 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	Sum     uint32 `protobuf:"fixed32,5,opt,name=sum,proto3" json:"sum,omitempty"`
+	// The sender's state is a copy that has yet to be compared with a second server's, so it is no witness against another.
+	Copied bool `protobuf:"varint,6,opt,name=copied,proto3" json:"copied,omitempty"`
+	// That copy has differed from a state which is a witness.
+	Disputed      bool `protobuf:"varint,7,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1215,6 +1219,20 @@ func (x *Digest) GetSum() uint32 {
 		return x.Sum
 	}
 	return 0
+}
+
+func (x *Digest) GetCopied() bool {
+	if x != nil {
+		return x.Copied
+	}
+	return false
+}
+
+func (x *Digest) GetDisputed() bool {
+	if x != nil {
+		return x.Disputed
+	}
+	return false
 }
 
 // A Checkup is what a server has found wrong with its own certificate and flags. Its links would not show that.
@@ -2304,13 +2322,15 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x10\vJ\x04\b\x0e\x10\x0fJ\x04\bR\x10SJ\x04\bS\x10TJ\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b\x16\x10\x17J\x04\b\x17\x10\x18J\x04\b\x1c\x10\x1dJ\x04\b!\x10\"J\x04\b \x10!J\x04\b-\x10.J\x04\b.\x10/J\x04\b0\x101J\x04\b1\x102J\x04\b2\x103J\x04\b3\x104J\x04\b\x1e\x10\x1fJ\x04\b\x10\x10\x11\"7\n" +
 	"\vDigestOrder\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\fR\x04from\"x\n" +
+	"\x04from\x18\x02 \x01(\fR\x04from\"\xac\x01\n" +
 	"\x06Digest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x18\n" +
 	"\ahistory\x18\x03 \x01(\fR\ahistory\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\rR\aversion\x12\x10\n" +
-	"\x03sum\x18\x05 \x01(\aR\x03sum\"\xb2\x01\n" +
+	"\x03sum\x18\x05 \x01(\aR\x03sum\x12\x16\n" +
+	"\x06copied\x18\x06 \x01(\bR\x06copied\x12\x1a\n" +
+	"\bdisputed\x18\a \x01(\bR\bdisputed\"\xb2\x01\n" +
 	"\aCheckup\x127\n" +
 	"\bshut_out\x18\x01 \x01(\x0e2\x1c.tenure.wire.Checkup.ShutOutR\ashutOut\x12\x10\n" +
 	"\x03why\x18\x02 \x01(\tR\x03why\x12\x1a\n" +

@@ -13,7 +13,7 @@ from .errors import Refused
 from .leases import Lease, Leases
 from .log import Log
 from .positions import Positions
-from .quorums import Quorums
+from .quorums import MAX_QUORUMS, Quorums
 from .tasks import disregard, within
 
 MAX_BATCH = 4096  # The most shards in one request.
@@ -22,14 +22,15 @@ PATIENCE = 0.25  # Before a call other than a heartbeat is copied to another ser
 T = TypeVar("T")
 
 
-def batches(items: list[T]) -> list[list[T]]:
-    return [items[i:i + MAX_BATCH] for i in range(0, len(items), MAX_BATCH)]
+def batches(items: list[T], size: int = MAX_BATCH) -> list[list[T]]:
+    return [items[i:i + size] for i in range(0, len(items), size)]
 
 
 class Agent:
     """Other threads may only read its public fields, and set `ended`."""
 
-    def __init__(self, name: str, ttl: float, interval: float, cluster: Cluster, leases: Leases, positions: Positions, log: Log) -> None:
+    def __init__(self, name: str, ttl: float, interval: float, cluster: Cluster, leases: Leases, positions: Positions, log: Log,
+                 quorums: dict[str, dict[str, Any]]) -> None:
         self.started = Flag()  # It stands for all of its shards, or has ended.
         self.ended = Flag()
         self.error: Exception | None = None
@@ -39,12 +40,14 @@ class Agent:
         self._ttl, self._interval = ttl, interval
         self._cluster, self._leases, self._positions, self._log = cluster, leases, positions, log
         self.quorums = Quorums(self._call)
+        self._undeclared = quorums  # See declare.
         self._invitations: dict[str, None] = {}
         self._accepting: set[str] = set()  # Those of the accept that is under way, but for any that have restarted since.
         self._standing = asyncio.Lock()  # A stand that overtook another would have it taken for a repeat.
         self._bid_sent = math.inf  # When the bid that is under way was.
         self._ids = itertools.count(1)
         self._tasks: set[asyncio.Task[None]] = set()
+        self._errands: set[asyncio.Task[None]] = set()
         self._beat_now, self._invited, self._ending = asyncio.Event(), asyncio.Event(), asyncio.Event()
         self._planned, self._leave_within = False, 2.0
 
@@ -97,29 +100,73 @@ class Agent:
         self._me["incarnation"] = await self._register(registration | {"heartbeat_interval": f"{self._interval:.3f}s"})
         for work in self._heartbeats, self._positions.run_readers, self._bid, self._accept:
             self._spawn(work())
-        for batch in batches(shards):
-            await self._stand(candidacies=[{"shard": shard} for shard in batch])
+        for batch in batches(shards, MAX_QUORUMS if self._undeclared else MAX_BATCH):
+            await self._stand(candidacies=[self._candidacy(shard) for shard in batch])
+        self._spawn(self._declare_after_an_upgrade())
 
     async def _stand(self, **request: Any) -> None:
         async with self._standing:
             await self._call("node/stand", request_id=next(self._ids), **request)
 
-    async def restarted(self, shards: list[str]) -> None:
-        """The telling goes on though this is cancelled, since the shards are declined until it ends."""
+    def declare(self, quorums: dict[str, dict[str, Any]]) -> asyncio.Task[None]:
+        """Takes the field `quorum` of some shards' candidacies. A cluster that would refuse those is told once it has been upgraded."""
+        self._undeclared |= quorums
+        return self._go_on(self._declare())
+
+    async def _declare(self) -> None:
+        while self._undeclared and self._cluster.version >= 11 and not self.ended.is_set():
+            await self._stand(candidacies=[self._candidacy(shard) for shard in list(self._undeclared)[:MAX_QUORUMS]])
+
+    async def _declare_after_an_upgrade(self) -> None:
+        while self._cluster.version < 11:
+            await asyncio.sleep(discovery.DESCRIBE_EVERY)
+        await self._declare()
+
+    def _candidacy(self, shard: str) -> dict[str, Any]:
+        return {"shard": shard} | (self._undeclared.pop(shard, {}) if self._cluster.version >= 11 else {})
+
+    def restarted(self, shards: list[str]) -> asyncio.Task[None]:
+        """Voids what has been read of the replicas, at once. They are declined until the cluster has heard, whatever it says meanwhile."""
         async def tell() -> None:
-            try:
-                for batch in batches(shards):
-                    await self._stand(restarted=batch)
-            finally:
-                self._positions.restart_told(shards)
+            for batch in batches(shards):
+                while True:
+                    try:
+                        await self._stand(restarted=batch)
+                        break
+                    except Refused as refusal:
+                        self._log.warning(f"the report of a restart was refused, and is being tried again: {refusal}")
+                        await asyncio.sleep(discovery.DESCRIBE_EVERY)
+            self._positions.restart_told(shards)
 
         self._positions.restarted(shards)
+        self._leases.restarted(shards)
         self._accepting.difference_update(shards)
         for shard in shards:
             self._invitations.pop(shard, None)
-        telling = asyncio.create_task(tell())
-        telling.add_done_callback(disregard)
-        await asyncio.shield(telling)
+        return self._go_on(tell())
+
+    def release(self, shards: list[str]) -> asyncio.Task[None]:
+        return self._give_up(self._leases.of(shards), "as the program has asked")
+
+    def _give_up(self, leases: list[Lease], why: str) -> asyncio.Task[None]:
+        """Releases them as a failure, with no last position."""
+        async def release() -> None:
+            await sleep_until(idle_at)  # Rule 3.
+            for batch in batches(leases):
+                await self._release(batch, "WHY_UNSPECIFIED")
+
+        leases, idle_at = self._leases.stop(lease.token for lease in leases)
+        for lease in leases:
+            self._log.info(f"giving up {lease.shard}, {why}")
+        return self._go_on(release())
+
+    def _go_on(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        """Starts work that outlasts its caller's patience, and whose failure does not end the node."""
+        task = asyncio.create_task(work)
+        self._errands.add(task)
+        task.add_done_callback(self._errands.remove)
+        task.add_done_callback(disregard)
+        return task
 
     async def follows(self, shard: str, token: int) -> None:
         await self._call("node/follows", shards=[shard], tokens=[token])
@@ -156,6 +203,8 @@ class Agent:
             for lease in self._leases.count(renewal, answer):
                 self._log.warning(f"lost {lease.shard}: token {lease.token} has expired or was revoked")
             self._heed(answer.get("notice", {}))
+            if forfeited := [lease for lease in self._leases.forfeited() if not lease.stopped]:
+                self._give_up(forfeited, "whose lease has lapsed on a replica that has restarted")
             kept = answer.get("kept", False)
             if kept or not was_kept:  # Otherwise all must be named at once (rule 7).
                 with contextlib.suppress(TimeoutError):
@@ -239,9 +288,9 @@ class Agent:
             for batch in batches(told):
                 await within(timeout, self._release(batch))
 
-    async def _release(self, leases: list[Lease]) -> None:
+    async def _release(self, leases: list[Lease], why: str = "PLANNED") -> None:
         self._leases.forget(leases)  # So that they run out if the release never gets through.
-        await self._call("lease/releasemany", shards=[lease.shard for lease in leases], tokens=[lease.token for lease in leases], why="PLANNED")
+        await self._call("lease/releasemany", shards=[lease.shard for lease in leases], tokens=[lease.token for lease in leases], why=why)
 
     async def _leave(self) -> None:
         await sleep_until(self._leases.idle_at())  # Rule 3, and the proof that rule 6 asks for.

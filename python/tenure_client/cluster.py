@@ -32,6 +32,7 @@ class Cluster:
     def __init__(self, given: list[Place], credentials: Credentials, max_pause: float, log: Log) -> None:
         self.id = ""  # Until it is set, only descriptions may be asked for.
         self.given = given
+        self.version = 0  # Of the newest configuration.
         self.names = Names()
         self.url = f"{credentials.scheme}://{given[0]}"  # The last to answer.
         self.last_failure = "nothing has answered"
@@ -95,6 +96,7 @@ class Cluster:
         config = description.get("configuration", {})
         if config.get("cluster_id") == self.id and int(config["number"]) > self._config:
             self._config = int(config["number"])
+            self.version = int(config.get("version", 0))
             self._members = self.members_in(description)
             self.names.refresh(self._members)  # Now, since the name server may be gone by the time that one is needed.
             self._log.info(f"the servers are {' '.join(map(str, self._members))}")

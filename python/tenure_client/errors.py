@@ -19,3 +19,7 @@ class Refused(RuntimeError):
 
     def __str__(self) -> str:
         return f"{self.reason}: {self.message}"
+
+
+class ReplicaDown(Exception):
+    """What `position` raises for a replica that is known to have failed. The shard then does not wait for its last position."""

@@ -11,6 +11,7 @@ class Lease:
     token: int
     deadline: float
     stopped: bool = False  # Its token is not given out, and never will be again.
+    restarted: bool = False  # Its replica has restarted under it, so it does not resume after a lapse.
 
 
 class Renewal(NamedTuple):
@@ -60,9 +61,27 @@ class Leases:
         arrived, withheld = now(), set(map(int, answer.get("withheld", [])))
         self._kept = answer.get("kept", False)
         for lease in renewal.leases:
+            if self._forfeited(lease, arrived):
+                continue
             if lease.token not in withheld and (lease.token in renewal.named or self._kept and arrived < lease.deadline):  # Rules 7 and 8.
                 lease.deadline = max(lease.deadline, renewal.sent + self._lasts)
         return lost
+
+    def restarted(self, shards: Iterable[str]) -> None:
+        for lease in self.of(shards):
+            lease.restarted = True
+
+    def forfeited(self) -> list[Lease]:
+        """Returns those that have lapsed on a replica that has restarted. To resume one would be a promotion that no choice has checked."""
+        at = now()
+        return [lease for lease in self._renewed.values() if self._forfeited(lease, at)]
+
+    def _forfeited(self, lease: Lease, at: float) -> bool:
+        return lease.restarted and at + self._margin >= lease.deadline
+
+    def of(self, shards: Iterable[str]) -> list[Lease]:
+        """Returns those that are being renewed."""
+        return [lease for shard in shards if (lease := self._newest.get(shard)) and lease.token in self._renewed]
 
     def stop(self, tokens: Iterable[int]) -> tuple[list[Lease], float]:
         """Returns those that were in use, and the time until which the program may still be acting under them (rule 3)."""

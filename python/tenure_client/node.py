@@ -3,7 +3,7 @@ import asyncio
 import os
 import selectors
 import ssl
-from typing import Any, Callable, Coroutine, Iterable, Mapping, Sequence
+from typing import Any, Awaitable, Callable, Coroutine, Iterable, Mapping, Sequence
 
 from .addresses import places_of
 from .agent import MAX_BATCH, Agent
@@ -14,7 +14,7 @@ from .errors import Refused
 from .leases import Leases
 from .log import Log
 from .positions import Position, Positions, uint64
-from .quorums import Quorum
+from .quorums import Quorum, fields_of
 from .tasks import cancel_others, post, start_thread, within
 
 MAX_SHARDS = 65536  # The most tokens that one heartbeat can name.
@@ -26,14 +26,15 @@ class Node:
     """Stands for shards. Act on one only if token(shard) says so, and be done within `margin` seconds of asking.
 
     It returns once it has registered. It raises Refused if that can never succeed, and TimeoutError after `timeout` seconds.
-    `position` says how far the replica of a shard has got, as (epoch, offset) or as a bare number. If it returns None or raises, the
-    node declines that shard for now. It is called on other threads, for several shards at once.
+    `position` says how far the replica of a shard has got, as (epoch, offset), (epoch, offset, unsure) or a bare number. If it returns
+    None or raises, the node declines that shard for now, and a shard that it is handing on waits for it, unless it raises ReplicaDown.
+    It is called on other threads, for several shards at once. `quorums` is as for declare_quorums.
     """
 
     def __init__(self, servers: str | Iterable[str], name: str, shards: Iterable[str], position: Callable[[str], Position | None],
                  ttl: float = 10, margin: float | None = None, tls: ssl.SSLContext | None = None, *, certs: str | os.PathLike[str] | None = None,
                  cluster_id: str = "", address: str = "", zone: str = "", timeout: float | None = None,
-                 ordered: bool = False, generation: int = 0) -> None:
+                 ordered: bool = False, generation: int = 0, quorums: Mapping[str, Quorum] | None = None) -> None:
         if isinstance(shards, str):
             raise TypeError(f"shards is a list of names, such as [{shards!r}]")
         if len(standing := list(dict.fromkeys(shards))) > MAX_SHARDS:
@@ -49,11 +50,13 @@ class Node:
         registration: dict[str, Any] = {"address": address, "zone": zone}
         if uint64(generation):
             registration["generation"] = int(generation)
+        self._shards = frozenset(standing)
+        declared = self._fields_of(quorums or {})
         self._log = Log()
         credentials = Credentials(tls, certs, self._log)
         self._cluster = Cluster(places_of(servers, credentials.scheme), credentials, interval, self._log)
         self._leases = Leases(ttl, margin)
-        self._agent = Agent(name, ttl, interval, self._cluster, self._leases, Positions(position, self._log, ordered), self._log)
+        self._agent = Agent(name, ttl, interval, self._cluster, self._leases, Positions(position, self._log, ordered), self._log, declared)
         self.ended = self._agent.ended  # Set once the node will never hold a lease again.
         self._margin, self._calls_to_leave = margin, 3 + len(standing) // MAX_BATCH
         self._pid = os.getpid()
@@ -87,23 +90,30 @@ class Node:
         """Is set_quorum for many shards, in few calls. If it raises, some may have been set."""
         shards: list[dict[str, Any]] = []
         for shard, (members, copies) in quorums.items():
-            if isinstance(members, str):
-                raise TypeError(f"members is a list of names, such as [{members!r}]")
+            quorum = fields_of(members, copies)
             if (token := self.token(shard)) is None:
                 raise Refused("STALE_TOKEN", f"this node does not lead shard {shard}")
-            shards.append({"shard": shard, "token": token})
-            if members or copies:
-                shards[-1]["quorum"] = {"members": list(members), "copies": uint64(copies)}
+            shards.append({"shard": shard, "token": token} | quorum)
         self._wait_for(lambda: self._agent.quorums.tell(shards), timeout)
 
-    def restarted(self, *shards: str, timeout: float | None = CALL_TIMEOUT) -> None:
-        """Says that the replicas of these shards have restarted, and may have lost data. Call it before they can be read again.
+    def declare_quorums(self, quorums: Mapping[str, Quorum], *, timeout: float | None = CALL_TIMEOUT) -> None:
+        """Says which quorums these replicas keep to from their first write as holders, so that a first choice has one. It goes on after a TimeoutError."""
+        declared = self._fields_of(quorums)
+        self._wait_for(lambda: asyncio.shield(self._agent.declare(declared)), timeout)
 
-        The node declines them until the cluster has heard, which goes on after a TimeoutError. It releases no lease.
+    def restarted(self, *shards: str, timeout: float | None = CALL_TIMEOUT) -> None:
+        """Says that the replicas of these shards have restarted, and may have lost data. Call it before they can be read again, even in a close.
+
+        The node declines them until the cluster has heard, which goes on after a TimeoutError. It ends no lease, since a promotion may
+        restart its replica on purpose, so release a shard that has been led. But a lease that lapses does not resume.
         """
-        if not all(isinstance(shard, str) for shard in shards):
-            raise TypeError("give each shard as an argument of its own, as in restarted(*shards)")
-        self._wait_for(lambda: self._agent.restarted(list(shards)), timeout)
+        ours = self._ours(shards)
+        self._wait_for(lambda: asyncio.shield(self._agent.restarted(ours)), timeout, closing_too=True)
+
+    def release(self, *shards: str, timeout: float | None = CALL_TIMEOUT) -> None:
+        """Stops giving out the shards' tokens, and releases them after the margin, as a failure to lead. It goes on after a TimeoutError."""
+        ours = self._ours(shards)
+        self._wait_for(lambda: asyncio.shield(self._agent.release(ours)), None if timeout is None else self._margin + timeout)
 
     def follows(self, shard: str, token: int, *, timeout: float | None = CALL_TIMEOUT) -> None:
         """Says that the replica, which gives bare numbers, follows the holder of that token and has no write which that one lacks."""
@@ -136,19 +146,27 @@ class Node:
         if os.getpid() != self._pid:  # The parent could release a lease, and the child would never hear of it.
             raise RuntimeError("a Node does not survive a fork; make it in the process that uses it")
 
-    def _wait_for(self, work: Callable[[], Coroutine[Any, Any, None]], timeout: float | None) -> None:
-        """Has the loop make a call. It raises Refused or TimeoutError, or RuntimeError if the node ends."""
-        def start() -> None:
-            asyncio.create_task(attempt()).add_done_callback(outcomes.append)
+    def _ours(self, shards: Sequence[str]) -> list[str]:
+        if not all(isinstance(shard, str) for shard in shards):
+            raise TypeError("give each shard as an argument of its own, as in restarted(*shards)")
+        return [shard for shard in dict.fromkeys(shards) if shard in self._shards]
 
-        async def attempt() -> None:
-            await within(timeout, work())
+    def _fields_of(self, quorums: Mapping[str, Quorum]) -> dict[str, dict[str, Any]]:
+        if strangers := quorums.keys() - self._shards:
+            raise ValueError(f"a quorum is declared for {min(strangers)}, which is not among the node's shards")
+        return {shard: fields_of(*quorum) for shard, quorum in quorums.items()}
+
+    def _wait_for(self, work: Callable[[], Awaitable[None]], timeout: float | None, closing_too: bool = False) -> None:
+        """Has the loop make a call. It raises Refused or TimeoutError, or RuntimeError if the node ends."""
+        def start() -> None:  # What work() does at once comes before any reading that ends later, however short the timeout is.
+            asyncio.create_task(within(timeout, work())).add_done_callback(outcomes.append)
 
         self._refuse_a_fork()
         outcomes: list[asyncio.Task[None]] = []
-        if not self.ended.is_set():
+        over = self._finished if closing_too else self.ended
+        if not over.is_set():
             post(self._loop, start)
-        while not outcomes and not self.ended.wait(POLL / 10):
+        while not outcomes and not over.wait(POLL / 10):
             pass
         if not outcomes or outcomes[0].cancelled():
             raise RuntimeError("the node has ended") from self.error

@@ -11,6 +11,7 @@ import threading
 from typing import Any, Callable, Iterable, NamedTuple, Sequence
 
 from .clock import ThreadClock, now
+from .errors import ReplicaDown
 from .log import Log
 from .tasks import post, start_thread
 
@@ -21,7 +22,10 @@ ADD_READER_EVERY = 0.001  # While readings wait. So quick ones share a few threa
 SHARE_OF_A_CORE = 0.2  # None is added while they use more than this between them...
 MAX_DEBT = 0.25  # ...or have within so many seconds.
 
-Position = int | tuple[int, int]  # A bare number, or an epoch and an offset.
+# A bare number; or an epoch and an offset, and perhaps how much further the replica may be, if it cannot tell.
+Position = int | tuple[int, int] | tuple[int, int, int]
+
+DOWN: dict[str, Any] = {}  # The reading of a replica that is known to have failed.
 
 _this_thread = threading.local()
 
@@ -156,6 +160,9 @@ class Positions:
             later = later or (Canvass(self._owed[shard]) if shard in self._owed else None)
         elif reading.last and position:
             self._gather(shard, position | {"canvassed_at": reading.last, "last": True})
+        elif reading.last and position is DOWN and "last" not in self._bids.get(shard, {}):
+            if self._owed.get(shard) == reading.last:  # Nothing is said, so the shard goes on as if the node had died.
+                del self._owed[shard]
         elif reading.last:
             self._tell_unread(shard, reading.last)
         elif not position:
@@ -225,9 +232,11 @@ class Positions:
             if (position := self._read(shard)) is None:
                 return None
             if isinstance(position, Sequence) and not isinstance(position, (str, bytes, bytearray)):
-                epoch, offset = position
-                return {"epoch": uint64(epoch), "position": uint64(offset)}
+                epoch, offset, unsure = (*position, 0) if len(position) == 2 else position
+                return {"epoch": uint64(epoch), "position": uint64(offset)} | ({"unsure": int(unsure)} if uint64(unsure) else {})
             return {"position": uint64(position)} | ({"ordered": True} if self._ordered else {})
+        except ReplicaDown:
+            return DOWN
         except BaseException as error:  # Such as asyncio.CancelledError, or SystemExit.
             self._log.error(f"declining {shard}, since its position could not be read", error)
             return None

@@ -4,6 +4,7 @@ from typing import Any, Awaitable, Callable, NamedTuple, Sequence
 
 from .clock import POLL
 from .errors import Refused
+from .positions import uint64
 
 MAX_QUORUMS = 128  # So many fit in one request, however long their lists of members are.
 
@@ -12,6 +13,13 @@ class Quorum(NamedTuple):
     """Every write that the holder confirms is on `copies` of the `members`, which are names of nodes. The holder's own copy counts."""
     members: Sequence[str]
     copies: int
+
+
+def fields_of(members: Sequence[str], copies: int) -> dict[str, Any]:
+    """Returns the field `quorum` of a request, or nothing for no quorum."""
+    if isinstance(members, str):
+        raise TypeError(f"members is a list of names, such as [{members!r}]")
+    return {"quorum": {"members": list(members), "copies": uint64(copies)}} if members or copies else {}
 
 
 class Quorums:

@@ -2,7 +2,7 @@
 import asyncio
 import contextlib
 import threading
-from typing import Any, Callable, Coroutine, TypeVar
+from typing import Any, Awaitable, Callable, TypeVar
 
 T = TypeVar("T")
 
@@ -18,9 +18,9 @@ def start_thread(name: str, work: Callable[[], object]) -> None:
     threading.Thread(target=work, name=f"tenure_{name}", daemon=True).start()
 
 
-async def within(seconds: float | None, work: Coroutine[Any, Any, T]) -> T:
+async def within(seconds: float | None, work: Awaitable[T]) -> T:
     """Raises TimeoutError. Before Python 3.12, asyncio.wait_for can swallow a cancellation."""
-    task = asyncio.create_task(work)
+    task = asyncio.ensure_future(work)
     task.add_done_callback(disregard)
     try:
         await asyncio.wait([task], timeout=seconds)
@@ -38,7 +38,7 @@ async def cancel_others() -> None:
         await asyncio.wait(others)
 
 
-def disregard(task: asyncio.Task[Any]) -> None:
+def disregard(task: asyncio.Future[Any]) -> None:
     """Keeps asyncio from logging a failure that nobody has waited for."""
     if not task.cancelled():
         task.exception()

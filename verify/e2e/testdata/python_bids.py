@@ -1,10 +1,10 @@
 """python_bids.py fails unless the Python client says of its replicas just what is true."""
-import asyncio
+import asyncio, contextlib
 from typing import Any
 from unittest import mock
 
 from python_world import TOKEN, World, play
-from tenure_client import for_vacancy, positions
+from tenure_client import Quorum, ReplicaDown, for_vacancy, positions
 
 
 def bids(w: World) -> list[Any]:
@@ -57,7 +57,7 @@ async def nothing_from_before_a_restart_counts(w: World) -> None:
     w.instead["node/stand"] = hold_back
     assert w.requests("lease/accept")
     node._agent._positions.ask("s", 8)
-    restarted = asyncio.create_task(node._agent.restarted(["s"]))
+    restarted = asyncio.shield(node._agent.restarted(["s"]))
     await notice(w)
     restarted.cancel()  # As at a timeout.
     await notice(w, canvass=["s"], revision="9")
@@ -86,14 +86,76 @@ async def a_planned_release_says_why_it_has_no_position(w: World, hangs: bool) -
     assert node.token("s") is None
 
 
+async def a_replica_that_is_down_gives_no_last_word(w: World) -> None:
+    await w.leading()
+    w.position = mock.Mock(side_effect=ReplicaDown)
+    await notice(w, **{"yield": [TOKEN]})
+    await asyncio.sleep(1)
+    assert not bids(w) and w.requests("lease/releasemany"), bids(w)
+
+
+async def a_closing_node_reports_a_restart(w: World) -> None:
+    node = await w.leading()
+    node.close()
+    await asyncio.sleep(0.1)
+    with contextlib.suppress(RuntimeError):  # Here it does not wait.
+        node.restarted("s", "another's", timeout=0)
+    await asyncio.sleep(1)
+    told = [request.get("restarted") or path for _, _, path, request, _ in w.calls if path == "node/bid" or "restarted" in request]
+    assert told == [["s"], "node/bid"], told
+
+
+async def a_lapsed_lease_resumes_unless_its_replica_has_restarted(w: World, restarts: bool) -> None:
+    node = await w.leading()
+    w.ills = dict.fromkeys(w.members, "dead")
+    await asyncio.sleep(1)
+    if restarts:
+        node._agent.restarted(["s"])
+    w.ills = {}
+    resumed = False
+    for _ in range(300):
+        await asyncio.sleep(0.005)
+        resumed |= node.token("s") == TOKEN
+    assert resumed != restarts and bool(w.requests("lease/releasemany")) == restarts
+
+
+async def a_restart_in_a_promotion_ends_no_lease(w: World) -> None:
+    node = await w.leading()
+    node._agent.restarted(["s"])
+    await w.keeps(node, 2)
+    node._agent.release(["s"])
+    await asyncio.sleep(0.4)
+    assert node.token("s") is None and not w.requests("lease/releasemany")
+    await asyncio.sleep(0.2)
+    assert w.requests("lease/releasemany")[0]["tokens"] == [TOKEN]
+
+
+async def a_quorum_is_declared_once_the_cluster_takes_it(w: World, version: int) -> None:
+    plain: Any = [{"shard": "s"}]
+    declared = [{"shard": "s", "quorum": {"members": ["n", "m"], "copies": 2}}]
+    w.version = version
+    await w.leading(quorums={"s": Quorum(["n", "m"], 2)})
+    w.version, w.config = 11, 2
+    await asyncio.sleep(3)
+    assert [request["candidacies"] for request in w.requests("node/stand")] == ([declared] if version == 11 else [plain, declared])
+
+
 play(it_bids_what_is_read, 5, False, {"position": 5})
 play(it_bids_what_is_read, 5, True, {"position": 5, "ordered": True})
 play(it_bids_what_is_read, (0, 5), True, {"epoch": 0, "position": 5})
 play(it_bids_what_is_read, [3, 5], False, {"epoch": 3, "position": 5})
-for wrong in (1, 2, 3), (None, 5), (-1, 5), (3, 2**64), "35", b"35":
+play(it_bids_what_is_read, (3, 5, 2), False, {"epoch": 3, "position": 5, "unsure": 2})
+for wrong in (1, 2, 3, 4), (1, 2, -1), (None, 5), (-1, 5), (3, 2**64), "35", b"35":
     play(it_bids_what_is_read, wrong, False, {"decline": True})
 play(it_says_which_readings_are_for_a_vacancy)
 play(a_vacancy_gets_a_reading_of_its_own)
 play(nothing_from_before_a_restart_counts)
 play(a_planned_release_says_why_it_has_no_position, False)
 play(a_planned_release_says_why_it_has_no_position, True)
+play(a_replica_that_is_down_gives_no_last_word)
+play(a_closing_node_reports_a_restart)
+play(a_lapsed_lease_resumes_unless_its_replica_has_restarted, False)
+play(a_lapsed_lease_resumes_unless_its_replica_has_restarted, True)
+play(a_restart_in_a_promotion_ends_no_lease)
+play(a_quorum_is_declared_once_the_cluster_takes_it, 10)
+play(a_quorum_is_declared_once_the_cluster_takes_it, 11)

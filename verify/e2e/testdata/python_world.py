@@ -26,7 +26,7 @@ class World:
 
     def __init__(self) -> None:
         self.clock = Clock()
-        self.members, self.config = [1, 2, 3], 1
+        self.members, self.config, self.version = [1, 2, 3], 1, 11
         self.ills: dict[int, str] = {}
         self.records: dict[str, list[int]] | None = {}  # Beside sN.test for each. None while the name server is dead.
         self.elected_at = 0.0  # Until then followers keep a node's calls.
@@ -85,7 +85,8 @@ class World:
         if path == "cluster/describe":
             listed = [{"http_address": f"s{m}.test:7402"} for m in ([n] if ill == "foreign" else self.members)]
             led: dict[str, object] = {} if ill in ("retired", "left over") else {"leader": "somebody"}
-            return Reply(200, signed, json.dumps({"configuration": {"cluster_id": cluster, "number": self.config, "servers": listed}, **led}).encode())
+            config = {"cluster_id": cluster, "number": self.config, "version": self.version, "servers": listed}
+            return Reply(200, signed, json.dumps({"configuration": config, **led}).encode())
         if ill in ("retired", "left over", "overloaded"):
             return Reply(503, signed, json.dumps({"reason": "OVERLOADED" if ill == "overloaded" else "NOT_LEADER"}).encode())
         await asyncio.sleep(self.elected_at - self.clock.time)

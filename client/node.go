@@ -18,6 +18,7 @@ import (
 	"tenure/internal/core/mono"
 	"tenure/internal/core/timing"
 	"tenure/internal/process/mailbox"
+	"tenure/internal/process/namelock"
 )
 
 // A Node is one process of a database node, known to the cluster. It is safe for concurrent use.
@@ -35,6 +36,7 @@ type Node struct {
 	birth
 	file        *stateFile
 	stamps      *stampFile
+	unlockName  func()
 	readings    readings
 	crowd       crowd
 	reshaped    mailbox.Bell   // Rung when servers has changed.
@@ -66,7 +68,7 @@ type Node struct {
 }
 
 // Join finds the cluster and registers the node, which supersedes any earlier process with its name. If that one has crashed, Join waits
-// until it has missed two heartbeats. If it is still running, Join fails with [ErrSuperseded]. It keeps trying until ctx ends, since a
+// until it has missed two heartbeats, or, if it ran on another machine or in another container, until its leases have nearly run out. If it is still running, Join fails with [ErrSuperseded]. It keeps trying until ctx ends, since a
 // database may well start before Tenure does, and then fails with a retry hint. ctx has no bearing on the Node that it returns.
 //
 // If it fails with [ErrOutcomeUnknown] it may have superseded an earlier process, or may yet. It never supersedes a later one.
@@ -131,13 +133,19 @@ func register(ctx context.Context, cfg Config) (*Node, error) {
 	if peers.berth != nil {
 		deciding.Berth, deciding.PeerAddress = peers.berth.Number, peers.address
 	}
+	unlockName := func() {}
+	if !cfg.Tuning.Inline { // A process with thousands of nodes has no file to spare for each.
+		deciding.NameLock, unlockName = namelock.Take(cmp.Or(cfg.Cluster.ID, known.GetClusterId()), cfg.Name)
+	}
 	core, err := holder.New(Now(), deciding, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	if err != nil {
+		unlockName()
 		return nil, err
 	}
 	n := &Node{
 		cfg: cfg, core: core, servers: known, file: file, stamps: stamps, joined: make(chan struct{}), reshaped: mailbox.NewBell(),
-		sessions: map[holder.SessionID]*session{}, waiting: map[*Op]*waiter{},
+		unlockName: sync.OnceFunc(unlockName),
+		sessions:   map[holder.SessionID]*session{}, waiting: map[*Op]*waiter{},
 		grants: map[holder.Token]*grant{}, handlers: map[string]chan struct{}{}, quorums: map[string]chan struct{}{},
 	}
 	n.generation = machineGeneration()
@@ -375,6 +383,7 @@ func (n *Node) flush(now Instant) {
 	}
 	if err := n.core.Err(); err != nil {
 		n.peers.close() // First, so that whoever sees the end may join again.
+		n.unlockName()
 		n.end(err)
 	}
 	n.answerCanvass(now, out.Canvass) // Last, since it may flush again.

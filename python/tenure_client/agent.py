@@ -12,6 +12,7 @@ from .cluster import Cluster
 from .errors import Refused
 from .leases import Lease, Leases
 from .log import Log
+from .namelock import NameLock
 from .positions import Positions
 from .quorums import MAX_QUORUMS, Quorums
 from .tasks import disregard, within
@@ -35,6 +36,7 @@ class Agent:
         self.ended = Flag()
         self.error: Exception | None = None
         self.machine = Generation()
+        self.name_lock = NameLock()
         self.leaving_since = 0.0  # The time limits of leaving count from here. It moves on while last positions are waited for.
         self._me = {"node": name}
         self._ttl, self._interval = ttl, interval
@@ -97,6 +99,8 @@ class Agent:
     async def _join(self, cluster_id: str, registration: dict[str, Any], shards: list[str]) -> None:
         await discovery.identify(self._cluster, cluster_id)
         self._spawn(discovery.follow(self._cluster))
+        if self._cluster.version >= 11:
+            registration["name_lock"] = self.name_lock.take(self._cluster.id, self._me["node"])
         self._me["incarnation"] = await self._register(registration | {"heartbeat_interval": f"{self._interval:.3f}s"})
         for work in self._heartbeats, self._positions.run_readers, self._bid, self._accept:
             self._spawn(work())

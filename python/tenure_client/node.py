@@ -188,6 +188,7 @@ class Node:
         finally:
             self._loop.run_until_complete(cancel_others())
             self._cluster.close()
+            self._agent.name_lock.release()
             self._loop.run_until_complete(asyncio.sleep(0))  # That closes the sockets.
             self._loop.close()
             self._log.close()

@@ -43,8 +43,11 @@ type RegisterRequest struct {
 	Generation uint64 `protobuf:"fixed64,7,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Optional, and both or neither: they turn the failsafe on, and need version 10. The berth is a random number in a file that the
 	// process has locked already, and keeps locked. Other nodes send their asks to the address.
-	Berth         uint64 `protobuf:"fixed64,8,opt,name=berth,proto3" json:"berth,omitempty"`
-	PeerAddress   string `protobuf:"bytes,9,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	Berth       uint64 `protobuf:"fixed64,8,opt,name=berth,proto3" json:"berth,omitempty"`
+	PeerAddress string `protobuf:"bytes,9,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	// Optional: names a lock that the process has for as long as it runs, such as one in its kernel. A process that gives another than the
+	// last one did may be a copy beside it, so it waits until that one's leases have nearly run out. It needs version 11.
+	NameLock      uint64 `protobuf:"fixed64,10,opt,name=name_lock,json=nameLock,proto3" json:"name_lock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,6 +143,13 @@ func (x *RegisterRequest) GetPeerAddress() string {
 		return x.PeerAddress
 	}
 	return ""
+}
+
+func (x *RegisterRequest) GetNameLock() uint64 {
+	if x != nil {
+		return x.NameLock
+	}
+	return 0
 }
 
 type RegisterResponse struct {
@@ -1872,7 +1882,7 @@ var File_tenure_v1_node_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x14tenure/v1/node.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x18tenure/v1/failsafe.proto\x1a\x15tenure/v1/fleet.proto\x1a\x1atenure/v1/succession.proto\"\xd0\x02\n" +
+	"\x14tenure/v1/node.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x18tenure/v1/failsafe.proto\x1a\x15tenure/v1/fleet.proto\x1a\x1atenure/v1/succession.proto\"\xed\x02\n" +
 	"\x0fRegisterRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1885,7 +1895,9 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"generation\x18\a \x01(\x06R\n" +
 	"generation\x12\x14\n" +
 	"\x05berth\x18\b \x01(\x06R\x05berth\x12!\n" +
-	"\fpeer_address\x18\t \x01(\tR\vpeerAddressB\x10\n" +
+	"\fpeer_address\x18\t \x01(\tR\vpeerAddress\x12\x1b\n" +
+	"\tname_lock\x18\n" +
+	" \x01(\x06R\bnameLockB\x10\n" +
 	"\x0e_if_none_since\"I\n" +
 	"\x10RegisterResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x13\n" +

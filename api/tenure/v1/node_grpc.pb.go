@@ -54,9 +54,10 @@ type NodeServiceClient interface {
 	// renew, write or release, and its leases run out. If that one had fallen silent, its shards go on showing it as a
 	// candidate that is not live, until the new one stands or asks for a lease, or for about 30 s.
 	//
-	// It waits until the one before has missed two heartbeats, has been deregistered, or has given up all that it had. A wait of over a second
-	// is OVERLOADED: ask again. It is STALE_INCARNATION, for good, if that one is still heard from. It is INVALID if
-	// the name or the zone differs only in case from a known one.
+	// It waits until the one before has missed two heartbeats, has been deregistered, or has given up all that it had (see also name_lock).
+	// One that gave no heartbeat_interval is not waited for until it has been heard from.
+	// A wait of over a second is OVERLOADED: ask again. It is STALE_INCARNATION, for good, if that one is still heard from.
+	// It is INVALID if the name or the zone differs only in case from a known one.
 	Register(ctx context.Context, in *RegisterRequest, opts ...grpc.CallOption) (*RegisterResponse, error)
 	// Deregister ends an incarnation for good, as a Register would, and can release its leases too. It is for
 	// whoever has proof that a process is dead. It may name an incarnation that has already ended or been
@@ -252,9 +253,10 @@ type NodeServiceServer interface {
 	// renew, write or release, and its leases run out. If that one had fallen silent, its shards go on showing it as a
 	// candidate that is not live, until the new one stands or asks for a lease, or for about 30 s.
 	//
-	// It waits until the one before has missed two heartbeats, has been deregistered, or has given up all that it had. A wait of over a second
-	// is OVERLOADED: ask again. It is STALE_INCARNATION, for good, if that one is still heard from. It is INVALID if
-	// the name or the zone differs only in case from a known one.
+	// It waits until the one before has missed two heartbeats, has been deregistered, or has given up all that it had (see also name_lock).
+	// One that gave no heartbeat_interval is not waited for until it has been heard from.
+	// A wait of over a second is OVERLOADED: ask again. It is STALE_INCARNATION, for good, if that one is still heard from.
+	// It is INVALID if the name or the zone differs only in case from a known one.
 	Register(context.Context, *RegisterRequest) (*RegisterResponse, error)
 	// Deregister ends an incarnation for good, as a Register would, and can release its leases too. It is for
 	// whoever has proof that a process is dead. It may name an incarnation that has already ended or been

@@ -33,6 +33,7 @@ type Config struct {
 	// Positions means that canvasses go to the caller. Otherwise the Node bids zero by itself.
 	Positions  bool
 	Generation uint64
+	NameLock   uint64 // See the field of pb.RegisterRequest.
 	// A Berth turns the failsafe on, and needs a PeerAddress, at which other nodes reach this one. The berth is the node's identity as a
 	// sponsor: a random number, from a file that the process has locked before New, and keeps locked until the Node has ended. No two Nodes
 	// may have it at once.

@@ -88,6 +88,7 @@ func New(now mono.Instant, cfg Config, rng *rand.Rand) (*Node, error) {
 	lot := rng.Uint64()
 	register := &pb.RegisterRequest{
 		Node: cfg.Name, Address: cfg.Address, Zone: cfg.Zone, Generation: cfg.Generation, Berth: cfg.Berth, PeerAddress: cfg.PeerAddress,
+		NameLock:          cfg.NameLock,
 		RequestId:         lot | 1,
 		HeartbeatInterval: durationpb.New(cfg.HeartbeatInterval),
 	}
@@ -429,6 +430,12 @@ func (n *Node) finished(now mono.Instant, op *Op) {
 func (n *Node) registered(now mono.Instant, op *Op) {
 	if op.Answer.GetRefusal().GetReason() == pb.Reason_TOO_OLD { // And so is every other copy.
 		n.register(now, op.Call.GetRegister(), op.Answer.Revision)
+		return
+	}
+	if r := op.Call.GetRegister(); op.Answer.GetRefusal().GetReason() == pb.Reason_UNSUPPORTED && r.NameLock != 0 { // The cluster is at version 10.
+		r = proto.CloneOf(r)
+		r.NameLock = 0
+		n.register(now, r, r.GetIfNoneSince())
 		return
 	}
 	if op.Err != nil {

@@ -20,7 +20,7 @@ func (t *Table) BeginIncarnation(now mono.Instant, n *Node, record *wire.Node) {
 	n.tokenSum = 0
 	n.usable = 0
 	n.heard = now
-	n.tenancy = tenancy{}
+	n.tenancy = newTenancy(n)
 	t.survey(n)
 }
 

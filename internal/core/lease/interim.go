@@ -60,7 +60,7 @@ type Interim struct {
 
 func (t *Table) BeginInterim() *Interim {
 	for _, n := range t.Nodes() {
-		n.stays = false
+		n.presence = unknown
 	}
 	return &Interim{table: t, changing: map[string]bool{}, ending: map[Token]bool{}, revoking: map[string]tokenSet{}, unsummed: map[string]bool{}}
 }
@@ -132,7 +132,7 @@ func (i *Interim) Renew(c *pb.Call) *pb.Answer {
 	if n == nil {
 		return nil
 	}
-	n.stays = true
+	n.presence = present
 	if r := c.GetRenew(); r != nil {
 		return i.renewByName(n, r.Leases)
 	}

@@ -72,7 +72,7 @@ func (t *Table) BeginOffice(now mono.Instant, promises Promises, counted func(cm
 			n.kept = now // Our predecessor may have renewed its leases a moment ago, and so may our Interim.
 		}
 		n.heard = now
-		n.tenancy = tenancy{stays: n.stays, leavingUntil: n.leavingUntil}
+		n.tenancy = n.tenancy.onTakingOffice()
 		n.visit = visit{}
 		t.reschedule(n)
 	}

@@ -40,7 +40,7 @@ func (o *LeaderState) Inherit(now mono.Instant, silences []*wire.Silence, crowd 
 	}
 	o.nodesAtFirst = o.NodeCount()
 	for place, n := range o.byName {
-		if !n.Expected() || n.stays { // Our Interim has heard a node that stays, so no other process may take its name yet.
+		if !n.Expected() || n.presence == present { // Our Interim has heard it, so no other process may take its name yet.
 			continue
 		}
 		silence := max(0, silentFor[n.Incarnation], o.silenceIn(crowd, place))

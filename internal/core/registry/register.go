@@ -99,6 +99,7 @@ func (t *Table) renewRecord(now mono.Instant, n *lease.Node, r *pb.RegisterReque
 		CutShort:            n.CutShort,
 		Generation:          r.Generation,
 		Berth:               r.Berth,
+		NameLock:            r.NameLock,
 		PeerAddress:         r.PeerAddress,
 		GenerationSince:     records.GenerationSince(n, r),
 	})

@@ -2241,6 +2241,7 @@ type Node struct {
 	// As in its registration.
 	Berth         uint64 `protobuf:"fixed64,44,opt,name=berth,proto3" json:"berth,omitempty"`
 	PeerAddress   string `protobuf:"bytes,45,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	NameLock      uint64 `protobuf:"fixed64,49,opt,name=name_lock,json=nameLock,proto3" json:"name_lock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2441,6 +2442,13 @@ func (x *Node) GetPeerAddress() string {
 		return x.PeerAddress
 	}
 	return ""
+}
+
+func (x *Node) GetNameLock() uint64 {
+	if x != nil {
+		return x.NameLock
+	}
+	return 0
 }
 
 // Sponsored has the sponsors of a node's leases, in order of token. It may still name leases that have ended.
@@ -4185,7 +4193,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x06Spares\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\"\n" +
 	"\rdead_after_ns\x18\x02 \x01(\x03R\vdeadAfterNs\x12'\n" +
-	"\x10at_most_every_ns\x18\x03 \x01(\x03R\ratMostEveryNs\"\xe0\a\n" +
+	"\x10at_most_every_ns\x18\x03 \x01(\x03R\ratMostEveryNs\"\xfd\a\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -4217,7 +4225,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"generation\x12)\n" +
 	"\x10generation_since\x18+ \x01(\x04R\x0fgenerationSince\x12\x14\n" +
 	"\x05berth\x18, \x01(\x06R\x05berth\x12!\n" +
-	"\fpeer_address\x18- \x01(\tR\vpeerAddress\x1ay\n" +
+	"\fpeer_address\x18- \x01(\tR\vpeerAddress\x12\x1b\n" +
+	"\tname_lock\x181 \x01(\x06R\bnameLock\x1ay\n" +
 	"\fRegistration\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12 \n" +

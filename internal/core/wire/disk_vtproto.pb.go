@@ -2723,6 +2723,14 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.NameLock != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NameLock))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x89
+	}
 	if len(m.PeerAddress) > 0 {
 		i -= len(m.PeerAddress)
 		copy(dAtA[i:], m.PeerAddress)
@@ -5110,6 +5118,9 @@ func (m *Node) SizeVT() (n int) {
 	l = len(m.PeerAddress)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NameLock != 0 {
+		n += 10
 	}
 	if m.KeptFrom != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.KeptFrom))
@@ -11536,6 +11547,16 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 			}
 			m.PeerAddress = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 49:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NameLock", wireType)
+			}
+			m.NameLock = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NameLock = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeptFrom", wireType)

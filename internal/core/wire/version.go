@@ -31,7 +31,8 @@ const (
 // introduced has the version of each field and enum value that came after Oldest, by a name such as "tenure.wire.Command.warn".
 // That is enough to keep it out of the log until the cluster is at that version.
 var introduced = map[protoreflect.FullName]uint32{
-	"tenure.v1.Candidacy.quorum": 11,
+	"tenure.v1.RegisterRequest.name_lock": 11,
+	"tenure.v1.Candidacy.quorum":          11,
 }
 
 // Build returns the versions of this build.

@@ -147,7 +147,10 @@ func TestARefusalIsRetriedUntilTheOldProcessIsHeard(t *testing.T) {
 	beat := pb.CallOf(&pb.HeartbeatRequest{Node: "a", Incarnation: first.GetRegister().Incarnation})
 	s.ask(s.Leader(), beat)
 	second := pb.CallOf(&pb.RegisterRequest{Node: "a", IfNoneSince: &first.Revision})
-	for range 3 {
+	for i := range 3 {
+		if i == 2 { // One heartbeat may be a dead process's last.
+			s.ask(s.Leader(), beat)
+		}
 		if r := s.ask(s.Leader(), second).GetRefusal(); r.GetReason() != pb.Reason_OVERLOADED || r.RetryAfter == nil || !strings.Contains(r.Message, "may still be running") {
 			t.Fatalf("the second process is told {%v}", r)
 		}

@@ -1,6 +1,6 @@
 # btrfs-remount-unseen: on Btrfs a witness vouched for a volume that had been mounted again
 
-**Fixed,** for servers and the PostgreSQL example, which now share `internal/storage/volume`. No loss had been shown.
+**Fixed,** for servers and the PostgreSQL example, which now share `internal/process/volume`. No loss had been shown.
 
 **The cause.** Both found the mount by the files' device number. Btrfs gives out numbers that belong to no device.
 

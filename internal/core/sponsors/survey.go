@@ -157,7 +157,7 @@ func (o *LeaderState) whyStuck(n *lease.Node, s *lease.Shard) string {
 		names = append(names, o.table.directory.stored(id).Node)
 	}
 	return fmt.Sprintf("node %s may still be leading on its sponsors' promises, and none of those (%s) has retracted; "+
-		"start one of them with its state file, or make sure that %[1]s is stopped and run `tenure lease revoke --holder-is-stopped`", n.Name, strings.Join(names, ", "))
+		"start one of them on its own machine and disk, since a copy cannot retract, or make sure that %[1]s is stopped and run `tenure lease revoke --holder-is-stopped`", n.Name, strings.Join(names, ", "))
 }
 
 // WhyStuck is empty unless the shard has a lease that no sponsor has retracted in time.

@@ -21,6 +21,7 @@ import (
 	"tenure/internal/process/logqueue"
 	"tenure/internal/process/mailbox"
 	"tenure/internal/process/vmclock"
+	"tenure/internal/process/volume"
 	"tenure/internal/server/budget"
 	"tenure/internal/server/callers"
 	"tenure/internal/server/transport"
@@ -28,7 +29,6 @@ import (
 	"tenure/internal/storage/disk"
 	"tenure/internal/storage/snapshot"
 	"tenure/internal/storage/syncmarker"
-	"tenure/internal/storage/volume"
 )
 
 // A Server is what lasts as long as the data directory is open, through any number of replicas. Its exported fields and methods are all that

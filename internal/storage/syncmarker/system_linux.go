@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"tenure/internal/storage/volume"
+	"tenure/internal/process/volume"
 )
 
 func usualFolder() string { return "/dev/shm" }

@@ -58,6 +58,12 @@ func Of(path string) (Traces, error) {
 	return t, nil
 }
 
+// IsOverlay reports whether a file is on an overlay, as those of a container's image are.
+func IsOverlay(path string) bool {
+	var system unix.Statfs_t
+	return unix.Statfs(path, &system) == nil && uint32(system.Type) == unix.OVERLAYFS_SUPER_MAGIC
+}
+
 func glob(pattern string) []string {
 	paths, _ := filepath.Glob(pattern) // It fails only for a bad pattern.
 	return paths

@@ -44,7 +44,7 @@ func (n *Node) wakeWaiter(op *Op) {
 func (n *Node) run(ctx context.Context, start func(Instant) *Op) (*waiter, error) {
 	var w *waiter
 	n.step(func(now Instant) { w = n.waiterFor(start(now)) })
-	return n.finish(ctx, Now(), w)
+	return n.finish(ctx, leaseClock.Now(), w)
 }
 
 // waiterFor is called in the step that returns the Op. Callers that release one token share an Op, and so a waiter.
@@ -78,7 +78,7 @@ func (n *Node) finish(ctx context.Context, since Instant, w *waiter) (*waiter, e
 
 // awaitAnswer is await, but it ends with ErrNoAnswer once the caller has waited for as long as it should. See holder.Node.WaitsInVain.
 func (n *Node) awaitAnswer(ctx context.Context, since Instant, answered <-chan struct{}) error {
-	timer := time.NewTimer(since.Add(timing.LastMoment).Sub(Now()))
+	timer := time.NewTimer(since.Add(timing.LastMoment).Sub(leaseClock.Now()))
 	defer timer.Stop()
 	for {
 		select {
@@ -89,7 +89,7 @@ func (n *Node) awaitAnswer(ctx context.Context, since Instant, answered <-chan s
 		case <-timer.C:
 		}
 		n.mu.Lock()
-		inVain := n.core.WaitsInVain(Now(), since)
+		inVain := n.core.WaitsInVain(leaseClock.Now(), since)
 		n.mu.Unlock()
 		if inVain {
 			return ErrNoAnswer

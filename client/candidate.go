@@ -113,7 +113,7 @@ func (n *Node) changeCandidacies(ctx context.Context, candidacies []*pb.Candidac
 // finishAll waits for the parts of a change.
 func (n *Node) finishAll(ctx context.Context, waiters []*waiter) error {
 	var first error
-	effect, since := false, Now()
+	effect, since := false, leaseClock.Now()
 	for _, w := range waiters {
 		_, err := n.finish(ctx, since, w)
 		first = cmp.Or(first, err)

@@ -2,6 +2,6 @@ package client
 
 import "golang.org/x/sys/unix"
 
-const leaseClock = unix.CLOCK_MONOTONIC_RAW // On Darwin it counts through sleep.
+const bootClock = unix.CLOCK_MONOTONIC_RAW // On Darwin it counts through sleep.
 
 const awakeClock = unix.CLOCK_UPTIME_RAW

@@ -2,6 +2,6 @@ package client
 
 import "golang.org/x/sys/unix"
 
-const leaseClock = unix.CLOCK_BOOTTIME
+const bootClock = unix.CLOCK_BOOTTIME
 
 const awakeClock = unix.CLOCK_MONOTONIC

@@ -142,7 +142,8 @@ type Tuning struct {
 
 // An Observer sees every call that a node makes, its own included, and every change to its leases.
 // Its methods are called one at a time and in order, with the node locked: they must be quick, and
-// must not call the Node. They may set an Op's Tag, and nothing else.
+// must not call the Node. They may set an Op's Tag, and nothing else. The Instants that they see are ahead of [Now] by whatever that has
+// lost to a time daemon's slew.
 type Observer interface {
 	// Started comes once for each call, before any copy of it is sent.
 	Started(*Op)

@@ -81,7 +81,7 @@ func (l *Lease) Held() bool {
 		if until <= 0 {
 			return false
 		}
-		if Now() < deadline.Add(-l.node.cfg.margin()) {
+		if leaseClock.Before(deadline.Add(-l.node.cfg.margin())) {
 			return true
 		}
 		// Without this, a renewal that is being applied could turn a false into a true.
@@ -114,8 +114,10 @@ func (l *Lease) read() (until int64, deadline Instant) {
 
 // Remaining is the time for which no other node can be granted the shard, unless this Lease is released, its Node is closed, or its process
 // dies with its [Work]. Once the Lease has ended, Remaining counts down the time left for stopping. Only its own Release, or that death,
-// cuts that time short.
-func (l *Lease) Remaining() time.Duration { return max(0, l.deadline().Sub(Now())) }
+// cuts that time short. While a time daemon is slowing the machine's clocks, it is as much shorter, so that a timer can be set by it.
+func (l *Lease) Remaining() time.Duration {
+	return leaseClock.Steered(max(0, l.deadline().Sub(leaseClock.Now())))
+}
 
 // Deadline is when Remaining runs out, unless a renewal moves it on.
 func (l *Lease) Deadline() time.Time { return time.Now().Add(l.Remaining()) }
@@ -298,7 +300,7 @@ func (l *Lease) endWithMargin(cause error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.stopBy(l.deadline()) // Before the clock is read, so that the margin follows the last Held that was true.
-	l.stopBy(min(l.deadline(), Now().Add(l.node.cfg.margin())))
+	l.stopBy(min(l.deadline(), leaseClock.Now().Add(l.node.cfg.margin())))
 	l.tell(cause)
 }
 

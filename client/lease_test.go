@@ -51,3 +51,12 @@ func TestALeaseThatHeldHasEndedStaysEndedAndResumesAsAnother(t *testing.T) {
 		t.Errorf("it resumed as token %d of %s, held: %t", second.Token(), second.Shard(), second.Held())
 	}
 }
+
+func BenchmarkHeld(b *testing.B) {
+	n, _ := newBareNode(time.Second)
+	l := n.tell(LeaseEvent{Change: Granted, Shard: "a", Token: 1, Shared: true, Awaited: true}, time.Hour)
+	leaseClock.Compare(leaseClock.Now())
+	for b.Loop() {
+		l.Held()
+	}
+}

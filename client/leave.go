@@ -35,9 +35,9 @@ func (n *Node) handOver(ctx context.Context) (unanswered time.Duration) {
 		defer cancel()
 	}
 	for n.handingOver() {
-		asked := Now()
+		asked := leaseClock.Now()
 		if more, err := n.awaitsRequests(ctx); err != nil {
-			return Now().Sub(asked)
+			return leaseClock.Now().Sub(asked)
 		} else if !more {
 			break
 		}

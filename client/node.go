@@ -137,7 +137,7 @@ func register(ctx context.Context, cfg Config) (*Node, error) {
 	if !cfg.Tuning.Inline { // A process with thousands of nodes has no file to spare for each.
 		deciding.NameLock, unlockName = namelock.Take(cmp.Or(cfg.Cluster.ID, known.GetClusterId()), cfg.Name)
 	}
-	core, err := holder.New(Now(), deciding, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	core, err := holder.New(leaseClock.Now(), deciding, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	if err != nil {
 		unlockName()
 		return nil, err
@@ -244,7 +244,7 @@ func (n *Node) Close(ctx context.Context) error {
 			return nil
 		case <-stopped: // Not before, since the caller may end the process as soon as we return.
 			stopped = nil
-			if why := n.awaitAnswer(context.Background(), Now().Add(-unanswered), n.Done()); why != nil {
+			if why := n.awaitAnswer(context.Background(), leaseClock.Now().Add(-unanswered), n.Done()); why != nil {
 				return failure(fmt.Errorf("release the leases: %w", why), true)
 			}
 		case <-patience:
@@ -341,7 +341,8 @@ func (n *Node) step(event func(now Instant)) {
 func (n *Node) stepAhead(event func(now Instant)) {
 	n.mu.ahead.Lock()
 	defer n.mu.ahead.Unlock()
-	now := Now()
+	now := leaseClock.Now()
+	leaseClock.Compare(now)
 	event(now)
 	n.flush(now)
 }
@@ -428,7 +429,7 @@ func (n *Node) setTimer(now, wake Instant) {
 	case wake == mono.Never:
 		n.timer.Stop()
 	default:
-		n.timer.Reset(wake.Sub(now))
+		n.timer.Reset(leaseClock.Steered(wake.Sub(now)))
 	}
 	n.wake = wake
 }

@@ -7,7 +7,7 @@ import secrets
 from typing import Any, Coroutine, TypeVar
 
 from . import discovery
-from .clock import POLL, Flag, Generation, now, sleep_until
+from .clock import POLL, Flag, Generation, compare_clocks, now, sleep_until
 from .cluster import Cluster
 from .errors import Refused
 from .leases import Lease, Leases
@@ -192,6 +192,7 @@ class Agent:
             if self.machine.has_changed():
                 raise RuntimeError("its machine has been resumed from an image of its memory")
             self._beat_now.clear()
+            compare_clocks()
             renewal = self._leases.renewal()
             lapsed = renewal.sent >= lapses_at
             request = self._me | renewal.request() | {"late": lapsed or renewal.sent < late_until}

@@ -11,13 +11,39 @@ import time
 
 POLL = 0.02
 VMCLOCK = "/dev/vmclock0"
+SLACK = 0.005  # Half of what rule 1 allows for the rate of a clock.
+
+_compared = math.inf, 0.0, 0.0  # The boot clock and the raw one at one moment, and what the first had lost by then.
 
 
-def now() -> float:
-    """Reads a clock that runs through suspend, as rule 2 requires."""
+def _boot() -> float:
+    """Runs through suspend, as rule 2 requires."""
     if sys.platform == "darwin":
         return time.clock_gettime(time.CLOCK_MONOTONIC_RAW)
     return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
+def _raw() -> float:
+    return time.clock_gettime(time.CLOCK_MONOTONIC_RAW)
+
+
+def _lost(boot: float, raw: float) -> float:
+    last_boot, last_raw, lost = _compared
+    return lost + max(0, (1 - SLACK) * (raw - last_raw) - (boot - last_boot)) if boot >= last_boot else lost
+
+
+def now() -> float:
+    """Reads the boot clock, and adds what that has lost while a time daemon slewed it. internal/process/leaseclock does the same."""
+    raw, boot = _raw(), _boot()  # In this order, a pause between them is not taken for a slew.
+    return boot + _lost(boot, raw)
+
+
+def compare_clocks() -> None:
+    """Starts both counts afresh. It is called for each heartbeat."""
+    global _compared
+    before, raw, boot = _boot(), _raw(), _boot()
+    if boot - before < SLACK * POLL:
+        _compared = boot, raw, _lost(boot, raw)
 
 
 async def sleep_until(deadline: float) -> None:

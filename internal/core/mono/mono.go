@@ -26,3 +26,7 @@ func AtMost(d time.Duration) time.Duration { return d - d/driftParts }
 // AtLeast is how long to count so that d has truly passed, even on the fastest clock. A server
 // counts a ttl this way.
 func AtLeast(d time.Duration) time.Duration { return d + d/driftParts }
+
+// Slack is how far two clocks of one machine may part in d before the lease's clock leaves the one for the other. It is half of the
+// allowance, and five times what a time daemon corrects when it is not catching up.
+func Slack(d time.Duration) time.Duration { return d / (2 * driftParts) }

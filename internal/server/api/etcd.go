@@ -66,7 +66,7 @@ func (s *server) startEtcd() (stop func(), err error) {
 // a delay, so that a report which is itself held up makes the gateway seem further behind.
 func (s *server) reportGateway(ctx context.Context, gateway *etcd.Gateway, address string) {
 	for tick := time.Tick(timing.Gossip); ctx.Err() == nil; <-tick {
-		through := mono.Instant(gateway.HeardThrough().Sub(s.host.Started))
+		through := s.host.Now().Add(-time.Since(gateway.HeardThrough()))
 		s.host.Post(func(r *replica.Replica, _ mono.Instant) {
 			r.AtGateway(address, through)
 			gateway.GiveWay(r.Nodes())

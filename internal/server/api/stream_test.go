@@ -24,7 +24,7 @@ import (
 
 // idleServer has a host with no replica, so what is put in its inbox stays there.
 func idleServer() *server {
-	h := &host.Server{Options: host.Options{Log: slog.New(slog.DiscardHandler)}, Started: time.Now()}
+	h := &host.Server{Options: host.Options{Log: slog.New(slog.DiscardHandler)}, Clock: host.NewClock()}
 	h.Callers = callers.NewLedger(callers.Limits{Cores: 1, Connections: 8, Bytes: 1 << 40})
 	h.Inbox.Open()
 	return newFrontend(h).server

@@ -71,6 +71,7 @@ func (h *host) run(stop context.Context) *ending {
 // more to do, turn releases the lock and reports true.
 func (h *host) turn() (rests bool) {
 	began := h.Now()
+	h.Clock.Compare(began)
 	h.hearAll() // So that a late tick does not find a leader silent whose heartbeat is waiting.
 	if h.ending == nil && h.tickDue.Swap(false) {
 		h.tick()

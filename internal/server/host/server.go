@@ -16,8 +16,10 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
+	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 	"tenure/internal/network/lookup"
+	"tenure/internal/process/leaseclock"
 	"tenure/internal/process/logqueue"
 	"tenure/internal/process/mailbox"
 	"tenure/internal/process/vmclock"
@@ -35,8 +37,8 @@ import (
 // the API may use of it. Any goroutine may use them.
 type Server struct {
 	Options
-	Self    *pb.Server // This server as others are to know it. It is set before the ports open.
-	Started time.Time  // The zero of Now.
+	Self    *pb.Server                      // This server as others are to know it. It is set before the ports open.
+	Clock   *leaseclock.Clock[mono.Instant] // See Now.
 	Callers *callers.Ledger
 	Budget  *budget.Budget
 	Inbox   Inbox
@@ -147,7 +149,7 @@ func open(opts Options, newFrontend func(*Server) Frontend) (s *Server, err erro
 	if timeout := opts.ElectionTimeout; timeout != 0 && (timeout < 50*time.Millisecond || timeout > 10*time.Second) {
 		return nil, fmt.Errorf("the election timeout is %v; it must be from 50ms to 10s", timeout)
 	}
-	s = &Server{Options: opts, Started: time.Now(), disk: opts.Disk, standIn: new(standIn), resumed: func() bool { return false }}
+	s = &Server{Options: opts, Clock: NewClock(), disk: opts.Disk, standIn: new(standIn), resumed: func() bool { return false }}
 	if s.disk.FS == nil {
 		s.disk = disk.Real(s.Log)
 		s.volume = volume.ID(opts.DataDir)
@@ -229,7 +231,14 @@ func (s *Server) startLinks(listener net.Listener, source *snapshot.Source) *tra
 }
 
 // Now is the server's clock, which never goes back. It stands still while the machine is suspended, which only makes leases last longer here.
-func (s *Server) Now() mono.Instant { return mono.Instant(time.Since(s.Started)) }
+// Nor does it keep up with a time daemon that is hurrying the machine's clock.
+func (s *Server) Now() mono.Instant { return s.Clock.Now() }
+
+// NewClock returns a Clock for a Server, which starts at zero.
+func NewClock() *leaseclock.Clock[mono.Instant] {
+	started := time.Now()
+	return leaseclock.ForServer(func() mono.Instant { return mono.Instant(time.Since(started)) }, leaseclock.Raw, leaseclock.Terms{Slack: mono.Slack, Every: timing.Gossip})
+}
 
 // Description is what this server tells others about itself. It leaves out the history of reshapes.
 func (s *Server) Description() *pb.Description {

@@ -82,6 +82,17 @@ async def resumed_from_an_image(w: World) -> None:
     assert "resumed" in str(node.error) and not w.requests("node/deregister") and not w.requests("lease/releasemany")
 
 
+async def a_slewed_clock_prolongs_no_lease(w: World) -> None:
+    began = w.clock.time
+    mock.patch.object(clock, "_compared", clock._compared).start()  # So that it is put back.
+    mock.patch.object(clock, "_boot", lambda: began + 0.92 * (w.clock.time - began)).start()
+    node = await w.leading(ttl=10, margin=0)
+    w.ills = dict.fromkeys(w.members, "dead")
+    await asyncio.sleep(10)
+    assert node.token("s") is None
+    w.ills = {}
+
+
 for case in (
     (5, {"kept": True}, 11.9),
     (5, {}, 8.9),
@@ -95,3 +106,4 @@ play(it_yields_after_the_margin)
 play(it_leaves_after_the_margin, SystemExit(), ["node/stand", "node/bid", "lease/releasemany", "node/deregister"])
 play(it_leaves_after_the_margin, OSError("a crash"), ["node/deregister"])
 play(resumed_from_an_image)
+play(a_slewed_clock_prolongs_no_lease)

@@ -75,14 +75,14 @@ func TestALeaseFencesItsShard(t *testing.T) {
 	wantError(t, err, client.ErrStaleToken)
 }
 
-// supersede joins while every other node is cut off.
+// supersede joins while every other node is cut off. An Inline node locks no name, so it waits for only two heartbeats.
 func (c *cluster) supersede(t *testing.T, name string) *client.Node {
 	c.silence(c.founders...)
 	defer c.silence()
 	direct := func(ctx context.Context, address string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "tcp", address)
 	}
-	return c.join(t, client.Config{Name: name, Cluster: client.Cluster{Servers: c.founders, Log: quiet, Dialer: direct}})
+	return c.join(t, client.Config{Name: name, Cluster: client.Cluster{Servers: c.founders, Log: quiet, Dialer: direct}, Tuning: client.Tuning{Inline: true}})
 }
 
 func TestASecondProcessEndsAFirstThatIsSilent(t *testing.T) {

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -133,4 +134,25 @@ func TestALapsedLeaseResumesOnlyIfItsReplicaHasNotRestarted(t *testing.T) {
 			t.Errorf("the lease has resumed on a replica that restarted %s its lapse", shard)
 		}
 	}
+}
+
+func TestASecondProcessWaitsOutASilentHolderWhoseLockItLacks(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has such locks")
+	}
+	c := newCluster(t)
+	first := c.join(t, client.Config{Name: "a", TTL: time.Minute})
+	acquire(t, first, "s")
+	c.silence(c.founders...)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	cfg := client.Config{Name: "a", Margin: client.NoMargin, Cluster: client.Cluster{Servers: c.founders, Log: quiet}}
+	if second, err := client.Join(ctx, cfg); err == nil {
+		second.Drop()
+		t.Error("it has taken the name")
+	}
+	first.Drop()
+	next, err := client.Join(patient(t), cfg) // It has the lock that the first had, so it does not wait for the minute.
+	check(t, err)
+	next.Drop()
 }

@@ -165,8 +165,8 @@ func outdated(request proto.Message, err error) bool {
 		return false
 	case *pb.RetireRequest: // It would delete what has been written since.
 		return tooOld && r.After == "" && (r.Undo || r.KeepMetadata && !r.BeforeDeleting)
-	case *pb.MoveRequest: // Its shard may have fallen vacant since, so that it would now accept a loss.
-		return tooOld && r.AcceptLoss != nil
+	case *pb.MoveRequest: // A loss that it accepts, or may come to, would be another than its caller has seen.
+		return tooOld && r.AcceptLoss != nil && !*r.AcceptLoss
 	case *pb.ReshapeRequest:
 		return tooOld || reason == pb.Reason_CONFLICT && r.IfConfig == 0
 	}

@@ -12,6 +12,7 @@ func TestAnOrderThatCouldLoseWritesGetsNoNewDate(t *testing.T) {
 	for request, want := range map[proto.Message]bool{
 		&pb.MoveRequest{}:                       false,
 		&pb.MoveRequest{AcceptLoss: new(false)}: true,
+		&pb.MoveRequest{AcceptLoss: new(true)}:  false,
 		&pb.RetireRequest{}:                     false,
 		&pb.RetireRequest{KeepMetadata: true}:   true,
 	} {

@@ -13,6 +13,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/process/delay"
 	"tenure/verify/bubble"
+	"tenure/verify/known"
 )
 
 func TestAClientWithNoIDTakesOnlyTheClusterThatItsServersAgreeOn(t *testing.T) {
@@ -102,6 +103,25 @@ func TestALoneStrangerDoesNotCaptureANode(t *testing.T) {
 			t.Errorf("it joined cluster %s, though its own was only restarting, and then disputed that", id)
 		}
 	})
+}
+
+func TestAStrangerAtMostOfANodesAddressesDoesNotCaptureIt(t *testing.T) {
+	bug, joined := known.Bug(t, "lone-stranger-captures-a-node"), ""
+	bubble.Test(t, func(t *testing.T) {
+		other := &pb.Configuration{ClusterId: "other", Servers: []*pb.Server{{Address: "b"}, {Address: "c"}, {Address: "x"}}}
+		p := newPoll(Cluster{Servers: []string{"a", "b", "c"}}, func(_ *Cluster, _ context.Context, address string) claim {
+			if address == "a" { // The last that the node's own cluster has.
+				return claim{err: errors.New("refused")}
+			}
+			return claim{config: other, led: true}
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		joined, _ = p.run(ctx, true)
+	})
+	if joined != "" {
+		bug.Errorf("it has joined cluster %s", joined)
+	}
 }
 
 func TestADisputeIsLoggedAndOutlastsARestartOfOneSide(t *testing.T) {

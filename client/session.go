@@ -2,7 +2,9 @@ package client
 
 import (
 	"bufio"
+	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -77,6 +79,8 @@ func (n *Node) runSession(ctx context.Context, dial holder.Dial, s *session) err
 		n.core.Reached(now, dial.Session)
 	})
 
+	shown := n.cfg.Cluster.certificate()
+	replaced := func() bool { return !bytes.Equal(shown, n.cfg.Cluster.certificate()) }
 	conn, err = n.cfg.Cluster.greet(ctx, dial.Address, spool.Over(conn))
 	if err != nil {
 		return err
@@ -87,7 +91,7 @@ func (n *Node) runSession(ctx context.Context, dial holder.Dial, s *session) err
 	delivery, err := n.cfg.Cluster.readFirstDelivery(in, buf)
 	var parts io.Reader = partReader{in, func() { n.stepAhead(func(now Instant) { n.core.Receiving(now, dial.Session) }) }}
 	for ; err == nil; delivery, err = readDelivery(parts, buf) {
-		expired := takeUnauthenticated(delivery)
+		expired := takeCertificateRefusals(delivery, replaced)
 		n.stepAhead(func(now Instant) { n.core.Delivered(now, dial.Session, delivery) })
 		if expired != nil {
 			return expired
@@ -147,17 +151,31 @@ func (c *Cluster) readFirstDelivery(in *bufio.Reader, buf []byte) (*pb.Delivery,
 	return delivery, err
 }
 
-// takeUnauthenticated removes the refusals that are about the session's certificate, and returns one. The certificate on
-// disk may have been renewed, so their calls are for a new session.
-func takeUnauthenticated(d *pb.Delivery) (refusal *pb.Refusal) {
+// takeCertificateRefusals removes the refusals that may be about the session's certificate, and returns one. Their calls are for a new
+// session, since the certificate on disk may have been renewed, or replaced by one for more shards. The old one would be refused those
+// shards, and would end a node that had come to stand for them by another session.
+func takeCertificateRefusals(d *pb.Delivery, replaced func() bool) (refusal *pb.Refusal) {
 	d.Answers = slices.DeleteFunc(d.Answers, func(a *pb.Answer) bool {
-		if a.GetRefusal().GetReason() != pb.Reason_UNAUTHENTICATED {
-			return false
+		reason := a.GetRefusal().GetReason()
+		taken := reason == pb.Reason_UNAUTHENTICATED || (reason == pb.Reason_FORBIDDEN || reason == pb.Reason_STALE_INCARNATION) && replaced()
+		if taken {
+			refusal = a.GetRefusal()
 		}
-		refusal = a.GetRefusal()
-		return true
+		return taken
 	})
 	return refusal
+}
+
+// certificate returns the one of Certs that a new session would show, or nil.
+func (c *Cluster) certificate() []byte {
+	if c.Certs == "" || c.TLS == nil || c.TLS.GetClientCertificate == nil {
+		return nil
+	}
+	own, err := c.TLS.GetClientCertificate(&tls.CertificateRequestInfo{})
+	if err != nil || len(own.Certificate) == 0 {
+		return nil
+	}
+	return own.Certificate[0]
 }
 
 // greet makes a connection into a session.

@@ -80,7 +80,7 @@ func TestARetriedWriteTakesEffectOnce(t *testing.T) {
 	if twice(1) {
 		t.Error("a write with a request id has taken effect twice")
 	}
-	if bug := known.Assumption(t, "repeats"); twice(0) {
+	if bug := known.Bug(t, "repeats"); twice(0) {
 		bug.Errorf("a write with no request id has taken effect twice")
 	}
 }

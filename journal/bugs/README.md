@@ -17,7 +17,8 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [stopped-database-delays-a-move](stopped-database-delays-a-move.md) | a move takes 5 s more if the demotion stops the database | by design |
 | [shares-add-up](shares-add-up.md) | a few certificates together filled a class of calls | open |
 | [stranger-delays-handshakes](stranger-delays-handshakes.md) | anybody who reaches a port can delay its new connections | open |
-| [repeats](repeats.md) | a call with no request id can take effect twice | [an assumption](../consensus/assumptions.md) |
+| [repeats](repeats.md) | a call with no request id can take effect twice | open |
+| [lone-stranger-captures-a-node](lone-stranger-captures-a-node.md) | a node with no id joins another cluster that has most of its addresses | fixed for one address |
 | [lost-history-is-remembered](lost-history-is-remembered.md) | before a loss is accepted, a retired server can stop the cluster | open |
 | [resumed-memory-image](resumed-memory-image.md) | a server that is resumed from an old image of its memory votes on what it has forgotten | fixed where the hypervisor counts resumes; otherwise an assumption |
 | [census-excuses-a-voter](census-excuses-a-voter.md) | an old disk beside one that was set aside loses writes unnoticed | fixed where the data can be read; otherwise an assumption |
@@ -61,6 +62,13 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 
 | bug | what went wrong | now |
 |---|---|---|
+| [restart-spoils-the-last-position](restart-spoils-the-last-position.md) | a restart around a demotion lost writes in planned work | fixed |
+| [resumed-lease-ignores-a-restart](resumed-lease-ignores-a-restart.md) | a lapsed lease resumed on a replica that had lost its tail | fixed |
+| [python-dead-replica-stops-its-shard](python-dead-replica-stops-its-shard.md) | a Python node could not say that its replica was down | fixed |
+| [live-node-loses-its-name](live-node-loses-its-name.md) | an election, or renewing by name, let a second process take a live node's name | fixed |
+| [volume-snapshot-shares-a-berth](volume-snapshot-shares-a-berth.md) | a snapshot of a state volume retracted its original's promises | fixed |
+| [clocks-over-one-percent](clocks-over-one-percent.md) | a time daemon's slew could make two holders | fixed |
+| [widened-certificate-is-not-used](widened-certificate-is-not-used.md) | a node's old sessions were refused its new shards, and could end it | fixed |
 | [redis-standbys-cannot-log-in](redis-standbys-cannot-log-in.md) | under TLS or dual channels, no Redis standby ever followed | fixed |
 | [force-comes-from-a-setting](force-comes-from-a-setting.md) | a setting that was meant for a ban forced a retirement | fixed |
 | [joint-stop-leaves-it-unled](joint-stop-leaves-it-unled.md) | a shard waited for a database that had been stopped together with its hold | fixed |
@@ -639,7 +647,6 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [narrowed-watch-is-not-told](narrowed-watch-is-not-told.md) | a plain watch went on, and lacked changes, after its certificate was narrowed | fixed |
 | [evidence-goes-unread](evidence-goes-unread.md) | some signs of an old disk or a resumed image could be read, and were not | fixed |
 | [certificate-for-all-shards](certificate-for-all-shards.md) | a certificate reached every shard though nobody had asked for that | fixed |
-| [lone-stranger-captures-a-node](lone-stranger-captures-a-node.md) | a node with no id joins another cluster if no server of its own answers | fixed |
 | [clone-deposes-the-primary](clone-deposes-the-primary.md) | an old image of a machine took the live primary's name | fixed |
 | [name-changes-case](name-changes-case.md) | a drained host came back in capitals, undrained | fixed |
 | [restore-promotes-by-an-old-copy](restore-promotes-by-an-old-copy.md) | after a restore of Tenure, Patroni promoted a former primary | fixed |

@@ -45,9 +45,27 @@ although a shard may be vacant: a standby that crashes, or a Go node that closes
 **What the simulator found.** Its specification now says that no holder is superseded within two heartbeats of one that was answered. Seed 153 released its last lease, asked for another, and lost its name in between. A node that asks for a lease
 now counts as staying. The promise covers only leases from before the registration was sent, since a node with nothing may be leaving.
 
-**What is left.** A copy that keeps trying takes the name when the original misses two heartbeats, however long its ttl. That looks exactly like a restart.
+**What was left.** A copy that kept trying took the name when the original missed two heartbeats, however long its ttl. That looked exactly like a restart, until the lock below.
 
 **Tests.** `names_test.go` in `verify/sim/world`, and three planted bugs.
 
 **Two holes that the simulator found later.** In seed 614 a registration was stranded in a deposed leader's log, and came back after the next leader had renewed for the old process. A holder's name is now taken only once a warning of it is committed, as its leases are.
 In seed 8515 a new leader inherited a silence that its predecessor had just heard end. A holder now keeps its name for two heartbeats from each election, unless it was suspected before.
+
+## Telling a copy from a restart
+
+A model tester listed the remainder as open in 699a9561. A process locks its node's name in its kernel, as an abstract socket, and registers with a digest of its boot and its network namespace (`process/namelock`).
+The same digest shows that the last process has ended. Another one may be a copy, and waits until two heartbeats before the holder's leases run out. It needs version 11.
+
+| option | verdict |
+|---|---|
+| Every registration waits out the leases | A restarted fleet could not stand while its old leases ran down, and scripts that register again would be refused for a ttl |
+| Compare addresses | They are optional, and a copy has its original's settings |
+| Compare boot ids alone | Containers share one |
+| Wait until the leases have ended | A holder that has rebooted would stand just too late, and a standby that is behind would win |
+
+**Cost.** A holder that comes back in another container, or after a quick reboot, joins up to a ttl later. Its shards are led no later, since its old leases must run out anyway. Each node keeps one more file open.
+
+**What is left.** A copy still takes the name in the last two heartbeats of the ttl, where a holder with a margin of a second has stopped. A standby's name, and that of a node which gives no lock, goes after two heartbeats.
+
+**Tests.** `copies_test.go` in `verify/sim/world`, `TestASecondProcessWaitsOutASilentHolderWhoseLockItLacks` in `client`, and a planted bug. In two older tests of `client`, the second process gives no lock, so that it supersedes a silent holder as before.

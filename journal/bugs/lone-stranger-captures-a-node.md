@@ -1,6 +1,6 @@
 # lone-stranger-captures-a-node: a node with no id joins another cluster if no server of its own answers
 
-**Fixed.** Found while mending [restarted-node-joins-another-cluster](restarted-node-joins-another-cluster.md), of which it was the remainder. It could make two primaries.
+**Fixed for a lone stranger, and open for one at most of a node's addresses.** Found while mending [restarted-node-joins-another-cluster](restarted-node-joins-another-cluster.md), of which it was the remainder. It could make two primaries.
 
 **How it shows.** A node has neither an id nor a state file. One address in its list has gone to another cluster that accepts its certificate. It starts while the rest of the list refuses it, or is silent for 1.2 s.
 
@@ -25,5 +25,7 @@ has not ended after 0.3 s, which spares a fleet a second handshake with each ser
 **Cost.** A node whose list is mostly of addresses that were never the cluster's, or of aliases that do not answer, waits, and says that it needs the id. Commands and routers are as they were, since an operator may need the one survivor.
 
 **What is left.** If most of a list has gone to one other cluster that accepts the node's certificate, the node is exactly like one of that cluster's own. Only an id or a state file tells them apart.
+The two nodes have the same settings and get the same answers, so whatever lets the rightful one join lets the other. Requiring the id would stop every node that follows the manual's first examples. Remembering it in a hidden file would not
+help a new container, and would keep nodes from a restored cluster. `TestAStrangerAtMostOfANodesAddressesDoesNotCaptureIt` is expected to fail.
 
 **Tests.** `poll_test.go` in `client`, `python_servers.py`, and `TestOneRetiredServerIsEnoughForANodeWhoseListWasItsClusters` in `verify/e2e`.

@@ -26,6 +26,7 @@ type grant struct {
 	retired chan struct{}
 	// lastRead is closed when the last position has been read, or has hung. It is read once, however many are waiting to release the token.
 	lastRead chan struct{}
+	resumed  bool // current is not its first Lease.
 	yielding bool // The cluster has asked for the token.
 	// restarts counts those of the replica under this token. The choice of this node rests on the run before them.
 	restarts int
@@ -121,7 +122,7 @@ func (n *Node) beginLease(g *grant, e LeaseEvent) {
 		n.forfeit(holder.Token(e.Token), g)
 		return
 	}
-	g.shared = e.Shared
+	g.shared, g.resumed = e.Shared, e.Change != Granted
 	g.current = &Lease{node: n, shard: e.Shard, token: holder.Token(e.Token)}
 	g.current.until.Store(untilAfter(e))
 	switch {

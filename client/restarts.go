@@ -16,8 +16,9 @@ import (
 // It takes effect at once, whatever it returns, and the telling goes on as that of Stand does. That is so until the Node has ended, even
 // while it closes.
 //
-// It does not end a Lease that the program has been given, since a promotion may restart its replica on purpose. So release that Lease if
-// the replica has led under it. But the token is not given out again: it is released where it would have resumed after a lapse.
+// It does not end a token's first Lease once the program has been given that, since a promotion may restart its replica on purpose. So release
+// that Lease if the replica has led under it. Any other use of the token would rest on the run before, so a Lease that has resumed ends, none
+// resumes later, and the token is released.
 func (n *Node) Restarted(ctx context.Context, shards ...string) error {
 	var invalid error
 	var valid []string
@@ -39,7 +40,7 @@ func (n *Node) Restarted(ctx context.Context, shards ...string) error {
 			if !restarted[g.shard] {
 				continue
 			}
-			if g.restarts++; g.unclaimed {
+			if g.restarts++; g.unclaimed || g.resumed && g.current != nil {
 				n.forfeit(token, g)
 			}
 		}
@@ -47,7 +48,7 @@ func (n *Node) Restarted(ctx context.Context, shards ...string) error {
 	return cmp.Or(n.finishAll(ctx, waiters), invalid)
 }
 
-// forfeit gives up a token whose replica has restarted, in place of giving it to the application. That would be a promotion which no choice
+// forfeit gives up a token whose replica has restarted, in place of a promotion which no choice
 // has checked. The release waits for the shard's OnLease to return, since that may still be demoting.
 func (n *Node) forfeit(token holder.Token, g *grant) {
 	if g.retired != nil || n.grants[token] != g {

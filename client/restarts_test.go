@@ -127,7 +127,11 @@ func TestALapsedLeaseResumesOnlyIfItsReplicaHasNotRestarted(t *testing.T) {
 	cancel()
 	_ = node.Restarted(ended, "after")
 	c.silence()
-	receive(t, leases["intact"])
+	resumed := receive(t, leases["intact"])
+	check(t, node.Restarted(patient(t), "intact"))
+	if resumed.Held() {
+		t.Error("a lease that has resumed outlasts a restart, which may have come before its promotion")
+	}
 	for _, shard := range []string{"before", "after"} {
 		awaitStale(t, node, shard, first[shard].Token())
 		if len(leases[shard]) > 0 {

@@ -144,6 +144,7 @@ class Agent:
 
         self._positions.restarted(shards)
         self._leases.restarted(shards)
+        self._forfeit()
         self._accepting.difference_update(shards)
         for shard in shards:
             self._invitations.pop(shard, None)
@@ -151,6 +152,10 @@ class Agent:
 
     def release(self, shards: list[str]) -> asyncio.Task[None]:
         return self._give_up(self._leases.of(shards), "as the program has asked")
+
+    def _forfeit(self) -> None:
+        if not self.ended.is_set() and (forfeited := self._leases.forfeited()):  # A node that is closing hands them on by plan.
+            self._give_up(forfeited, "whose replica has restarted")
 
     def _give_up(self, leases: list[Lease], why: str) -> asyncio.Task[None]:
         """Releases them as a failure, with no last position."""
@@ -208,8 +213,7 @@ class Agent:
             for lease in self._leases.count(renewal, answer):
                 self._log.warning(f"lost {lease.shard}: token {lease.token} has expired or was revoked")
             self._heed(answer.get("notice", {}))
-            if forfeited := [lease for lease in self._leases.forfeited() if not lease.stopped]:
-                self._give_up(forfeited, "whose lease has lapsed on a replica that has restarted")
+            self._forfeit()
             kept = answer.get("kept", False)
             if kept or not was_kept:  # Otherwise all must be named at once (rule 7).
                 with contextlib.suppress(TimeoutError):

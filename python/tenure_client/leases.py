@@ -11,7 +11,9 @@ class Lease:
     token: int
     deadline: float
     stopped: bool = False  # Its token is not given out, and never will be again.
-    restarted: bool = False  # Its replica has restarted under it, so it does not resume after a lapse.
+    given: bool = False  # The program has been given its token.
+    resumed: bool = False
+    restarted: bool = False  # Its replica has restarted under it. Only a first promotion may go on after that.
 
 
 class Renewal(NamedTuple):
@@ -37,7 +39,10 @@ class Leases:
     def token(self, shard: str) -> int | None:
         until = now() + self._margin  # First, so that whoever stops the lease after our look has read a later time.
         lease = self._newest.get(shard)
-        return lease.token if lease and until < lease.deadline and not lease.stopped else None
+        if not lease or until >= lease.deadline or lease.stopped:
+            return None
+        lease.given = True
+        return lease.token
 
     def held(self) -> list[Lease]:
         return list(self._renewed.values())
@@ -61,9 +66,10 @@ class Leases:
         arrived, withheld = now(), set(map(int, answer.get("withheld", [])))
         self._kept = answer.get("kept", False)
         for lease in renewal.leases:
-            if self._forfeited(lease, arrived):
+            if self._forfeited(lease, arrived) and not lease.stopped:
                 continue
             if lease.token not in withheld and (lease.token in renewal.named or self._kept and arrived < lease.deadline):  # Rules 7 and 8.
+                lease.resumed |= lease.given and arrived + self._margin >= lease.deadline
                 lease.deadline = max(lease.deadline, renewal.sent + self._lasts)
         return lost
 
@@ -72,12 +78,12 @@ class Leases:
             lease.restarted = True
 
     def forfeited(self) -> list[Lease]:
-        """Returns those that have lapsed on a replica that has restarted. To resume one would be a promotion that no choice has checked."""
+        """Returns those under which a replica that has restarted could be promoted, though no choice has checked it."""
         at = now()
-        return [lease for lease in self._renewed.values() if self._forfeited(lease, at)]
+        return [lease for lease in self._renewed.values() if self._forfeited(lease, at) and not lease.stopped]
 
     def _forfeited(self, lease: Lease, at: float) -> bool:
-        return lease.restarted and at + self._margin >= lease.deadline
+        return lease.restarted and (lease.resumed or not lease.given or at + self._margin >= lease.deadline)
 
     def of(self, shards: Iterable[str]) -> list[Lease]:
         """Returns those that are being renewed."""

@@ -104,8 +104,8 @@ class Node:
     def restarted(self, *shards: str, timeout: float | None = CALL_TIMEOUT) -> None:
         """Says that the replicas of these shards have restarted, and may have lost data. Call it before they can be read again, even in a close.
 
-        The node declines them until the cluster has heard, which goes on after a TimeoutError. It ends no lease, since a promotion may
-        restart its replica on purpose, so release a shard that has been led. But a lease that lapses does not resume.
+        The node declines them until the cluster has heard, which goes on after a TimeoutError. A promotion may restart its replica on
+        purpose, so a token that the program has been given stays good: release a shard that has been led. But it is given up after any lapse.
         """
         ours = self._ours(shards)
         self._wait_for(lambda: asyncio.shield(self._agent.restarted(ours)), timeout, closing_too=True)

@@ -119,6 +119,18 @@ async def a_lapsed_lease_resumes_unless_its_replica_has_restarted(w: World, rest
     assert resumed != restarts and bool(w.requests("lease/releasemany")) == restarts
 
 
+async def a_restart_ends_a_lease_that_has_come_unseen(w: World, resumes: bool) -> None:
+    node = await w.leading() if resumes else w.node()
+    w.ills = dict.fromkeys(w.members if resumes else [], "dead")
+    await asyncio.sleep(1)
+    w.ills = {}
+    await asyncio.sleep(1)
+    node._agent.restarted(["s"])
+    assert node.token("s") is None
+    await asyncio.sleep(1)
+    assert w.requests("lease/releasemany")[0]["tokens"] == [TOKEN]
+
+
 async def a_restart_in_a_promotion_ends_no_lease(w: World) -> None:
     node = await w.leading()
     node._agent.restarted(["s"])
@@ -156,6 +168,8 @@ play(a_replica_that_is_down_gives_no_last_word)
 play(a_closing_node_reports_a_restart)
 play(a_lapsed_lease_resumes_unless_its_replica_has_restarted, False)
 play(a_lapsed_lease_resumes_unless_its_replica_has_restarted, True)
+play(a_restart_ends_a_lease_that_has_come_unseen, False)
+play(a_restart_ends_a_lease_that_has_come_unseen, True)
 play(a_restart_in_a_promotion_ends_no_lease)
 play(a_quorum_is_declared_once_the_cluster_takes_it, 10)
 play(a_quorum_is_declared_once_the_cluster_takes_it, 11)

@@ -55,6 +55,8 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [too-many-heartbeats](too-many-heartbeats.md) | far more heartbeats than the servers can carry lose leases | open |
 | [first-start-stalls](first-start-stalls.md) | a large fleet's first start stalled on narrow links | open |
 | [starved-hold](starved-hold.md) | hundreds of databases on too few cores starve their own `hold` | open |
+| [mariadb-cancelled-commit](mariadb-cancelled-commit.md) | a `KILL` makes MariaDB confirm a commit that no standby has | open, narrowed |
+| [mariadb-crash-in-ddl-bars-a-start](mariadb-crash-in-ddl-bars-a-start.md) | a MariaDB primary that crashes with DDL logged behind a waiting commit does not start | open, narrowed |
 | [mariadb-needs-a-rebuild](mariadb-needs-a-rebuild.md) | a MariaDB that is killed in its promotion has forked by its token | open |
 | [stay-costs-an-election](stay-costs-an-election.md) | a transfer to the sitting leader costs an election after one that failed | open |
 
@@ -652,6 +654,18 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [restore-promotes-by-an-old-copy](restore-promotes-by-an-old-copy.md) | after a restore of Tenure, Patroni promoted a former primary | fixed |
 | [acceptance-has-gaps](acceptance-has-gaps.md) | `accept-loss` lets nodes in beside the leases of the lost history | fixed |
 | [rebuild-meets-a-restart](rebuild-meets-a-restart.md) | a PostgreSQL shard waits if its primary crashes during a standby's rebuild | fixed |
+| [mariadb-demotion-leaves-sessions](mariadb-demotion-leaves-sessions.md) | a demoted MariaDB went on confirming writes | fixed |
+| [mariadb-demotion-cancels-commits](mariadb-demotion-cancels-commits.md) | the demotion of a cut-off MariaDB confirmed commits that no standby had | fixed |
+| [mariadb-own-gtids-win](mariadb-own-gtids-win.md) | a MariaDB standby won a failover by statements that it had logged itself | fixed |
+| [mariadb-gtids-pass-for-data](mariadb-gtids-pass-for-data.md) | a blank, restored or crashed MariaDB was called healthy with other rows than the primary's | fixed |
+| [mariadb-log-stops-unseen](mariadb-log-stops-unseen.md) | a MariaDB primary whose binary log was closed or reset stayed healthy | fixed |
+| [mariadb-repointing-drops-the-relay-log](mariadb-repointing-drops-the-relay-log.md) | a MariaDB standby dropped writes that it had confirmed, and still voted | fixed |
+| [mariadb-settings-go-unchecked](mariadb-settings-go-unchecked.md) | MariaDB was given a quorum beside settings that broke it | fixed |
+| [mariadb-temporary-tables](mariadb-temporary-tables.md) | a MariaDB standby's restart lost the temporary tables that later statements needed | fixed |
+| [mariadb-dump-rolls-back-the-epoch](mariadb-dump-rolls-back-the-epoch.md) | a dump changed a MariaDB's token or its shard's name | fixed |
+| [mariadb-replaced-machine-confirms](mariadb-replaced-machine-confirms.md) | a MariaDB standby's old machine went on confirming under its name | fixed |
+| [mariadb-shared-pid-file](mariadb-shared-pid-file.md) | `hold` watched and killed a neighbouring MariaDB | fixed |
+| [mariadb-primary-cannot-commit](mariadb-primary-cannot-commit.md) | a MariaDB primary with a full disk or no free connection kept its shard, and a reader stopped a failover | fixed |
 | [mariadb-commits-stall](mariadb-commits-stall.md) | a MariaDB primary confirms nothing after a standby's restart | fixed |
 | [mariadb-login-ended-by-promotion](mariadb-login-ended-by-promotion.md) | a MariaDB standby that logs in during its holder's promotion fails to follow | fixed |
 | [pg-standby-misses-its-settings](pg-standby-misses-its-settings.md) | a PostgreSQL that is pointed at its holder just as it starts does not connect | fixed |

@@ -18,6 +18,28 @@ A leader's position is that of a write of the driver's own, which a standby has 
 
 `read_only` waits for commits that wait for a standby. To kill those, or to turn the waiting off, commits them, and turning it off also confirms them. So the demotion waits, is late, and the server is killed. That costs a restart and spares a rebuild.
 
+## Whose writes count
+
+Model testers lost rows in nine ways, because the sum of a server's GTIDs was taken for its share of the shard's history, and a row for its token.
+
+| where the token is | outcome |
+|---|---|
+| In a row | A dump rolls it back, and nothing says who wrote the transactions around it. |
+| In the `server_id` | That has 32 bits. |
+| **As the number of a GTID in a domain of its own** | No dump reaches it. Its writer is the reign's id, so the server's own GTID state lists every holder. `Gtid_IO_Pos` shows it before it is applied. |
+
+The mark touches no table, since domains are applied in any order. The row stays, for the shard's name and for earlier releases, which write it without naming columns. So the two new columns are invisible. The mark's number is part of the offset, as it is for those releases, and a shard can have both kinds of `hold`.
+
+A standby's own statements go to a second domain, where they stop no applier. The driver reads them once, and logs a verdict that outlasts the files.
+
+| to be rid of a harmless statement | outcome |
+|---|---|
+| `RESET MASTER` | It deletes logs that a backup or a lagging standby may need. |
+| `IGNORE_DOMAIN_IDS` on every standby | After a promotion by hand, they would silently ignore the new primary. |
+| **Leave it, and have standbys begin after it** | It is never sent, and counts nowhere. |
+
+Two guesses were wrong. A session is in no process list while it runs `init_connect`, so a promotion ends sessions twice. And a restored server's binary log said nothing of what it lacked, so the driver gives it a state.
+
 ## Smaller choices
 
 - A server skips events that have its own `server_id`, so a former primary on an old disk would silently lack its own later writes. A rollback also lets two transactions have one GTID. A random id at each change of role cures both, and spares the user a setting.

@@ -76,6 +76,10 @@ func (d *driver) takeOffice(v *visit, h history, p database.Promotion) error {
 	// A session keeps the id, the domain and the format that it began with. One that is still logging in has them already, and no user yet. So it is
 	// ended too, though it may be a standby's driver.
 	v.kill(v.sessions(others))
+	if h.gap != nil { // This does nothing here, and stops the applier of each standby, which lacks the commits that are in no log.
+		v.writeAsServer()
+		v.do("INSERT INTO tenure.epoch (id) SELECT id FROM tenure.epoch WHERE gap IS NULL /* The primary has commits that are in no log. */")
+	}
 	if r.writer = v.row("SELECT @@global.server_id AS id")["id"]; h.mark().number != p.Token {
 		v.logNothing(gtid{tokenDomain, r.writer, p.Token})
 	}
@@ -108,9 +112,6 @@ func (d *driver) storeToken(v *visit, old stored, r *reign) {
 	}
 	if old.origin == "" { // The columns are invisible, since an earlier release on another replica writes the row without naming any.
 		v.do("ALTER TABLE tenure.epoch ADD IF NOT EXISTS origin TEXT INVISIBLE, ADD IF NOT EXISTS gap TEXT INVISIBLE")
-	}
-	if old.gap != nil { // This does nothing here, and stops the applier of each standby, which lacks the commits that are in no log.
-		v.do("INSERT INTO tenure.epoch (id) SELECT id FROM tenure.epoch WHERE gap IS NULL /* The primary has commits that are in no log. */")
 	}
 	if old.exists {
 		v.do("UPDATE tenure.epoch SET token = ?, shard = ?, origin = ?, gap = NULL WHERE id = 1 AND shard = ?", r.token, d.terms.Shard, r.origin, old.shard)

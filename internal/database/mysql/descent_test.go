@@ -168,10 +168,18 @@ func closedLogLeavesAGap(a, b, c *replica) {
 	a.fails(a.examine(), database.ErrUnsuitable)
 	a.kill()
 	a.must(errors.Join(os.Remove(a.dir+"/bin.~rec~"), os.Remove(a.dir+"/bin.index_crash_safe")))
+	c.kill()
+	c.dir = c.t.TempDir() // It is rebuilt from a copy of the stopped primary.
+	c.must(errors.Join(os.Remove(a.dir+"/socket"), os.CopyFS(c.dir, os.DirFS(a.dir))))
+	c.start()
 	a.start()
 	a.restartDriver()
 	a.must(a.promote(6, last))
 	a.must(a.Check(a.ctx()))
+	c.must(c.follow(a, 6))
+	a.write(3)
+	c.awaitRows(3)
+	c.must(c.examine())
 	for ctx := b.ctx(); !errors.Is(b.follow(a, 6), database.ErrNeedsRebuild); b.must(ctx.Err()) {
 	}
 }
@@ -194,6 +202,8 @@ func resetLogEndsTheReign(a, b, c *replica) {
 	if last, p := b.position(true), c.position(true); last.Epoch != 6 || p.Offset >= last.Offset {
 		b.t.Fatalf("it is at %v, and a standby that lacks its write at %v", last, p)
 	}
+	c.lead(7) // The loss has been accepted.
+	b.fails(b.follow(c, 7), database.ErrNeedsRebuild)
 }
 
 func relayLogIsNotDroppedUnreported(a, b, c *replica) {

@@ -36,8 +36,6 @@ func (d *driver) Follow(ctx context.Context, holder database.Holder) error {
 			return err
 		case h.writable:
 			return errWritable
-		case h.gap != nil:
-			return fmt.Errorf("%w: it has commits that are in no log", database.ErrNeedsRebuild)
 		}
 		host, port := holder.HostPort(v.row("SELECT @@port AS port")["port"])
 		pointed := (d.followed.Load() == holder.Token || h.epoch() == holder.Token) && h.domain == asideDomain &&

@@ -69,3 +69,4 @@ The same digest shows that the last process has ended. Another one may be a copy
 **What is left.** A copy still takes the name in the last two heartbeats of the ttl, where a holder with a margin of a second has stopped. A standby's name, and that of a node which gives no lock, goes after two heartbeats.
 
 **Tests.** `copies_test.go` in `verify/sim/world`, `TestASecondProcessWaitsOutASilentHolderWhoseLockItLacks` in `client`, and a planted bug. In two older tests of `client`, the second process gives no lock, so that it supersedes a silent holder as before.
+So does the clone in `TestAClonesDeathSaysNothingOfItsOriginal`. The Python node that is frozen and superseded after a swap of all servers has a ttl of 6 s in place of 60.

@@ -36,6 +36,7 @@ func runDatabase(args []string) {
 	flags.StringVar(&cfg.Cluster.StateFile, "state-file", "", "")
 	flags.DurationVar(&cfg.Margin, "margin", client.NoMargin, "")
 	flags.IntVar((*int)(&cfg.Work), "work", int(client.DiesWithinMargin), "")
+	flags.BoolVar(&cfg.Tuning.Inline, "no-name-lock", false, "")
 	flags.BoolFunc("never-demote", "", func(string) error {
 		cfg.TTL, cfg.Margin = 4*time.Second, time.Second
 		cfg.OnLease = func(*client.Lease) { fmt.Println("leading"); select {} }
@@ -310,7 +311,7 @@ func TestAClonesDeathSaysNothingOfItsOriginal(t *testing.T) {
 			original.freeze() // Or it would keep its name.
 			dir := filepath.Join(c.dir, "clone")
 			check(t, exec.Command(clone[0], clone[1], original.dir, dir).Run())
-			c.embedderIn(dir, nil, "-shard=carts").crash()
+			c.embedderIn(dir, nil, "-shard=carts", "-no-name-lock").crash() // With a lock, it would wait until the original's lease had all but ended.
 			c.fallsVacant("carts")
 			c.staysHeld("orders")
 		})

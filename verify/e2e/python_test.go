@@ -248,8 +248,10 @@ func TestThePythonClientTakesHalfARefusalForNoAnswer(t *testing.T) {
 }
 
 // pythonHolder stands for orders/1, and prints each change of its token.
-func (c *cluster) pythonHolder(name, certs string) *process {
-	return start(c.t, python(c.t, "testdata/python_holder.py", strings.Join(addresses(c.servers), ", "), name, certs))
+func (c *cluster) pythonHolder(name, certs string, env ...string) *process {
+	cmd := python(c.t, "testdata/python_holder.py", strings.Join(addresses(c.servers), ", "), name, certs)
+	cmd.Env = append(cmd.Env, env...)
+	return start(c.t, cmd)
 }
 
 // The newcomers' certificates name none of their hosts, and the ttl is too long for an expiry to pass for a handover.
@@ -269,7 +271,7 @@ func TestAPythonNodeFollowsASwapOfAllServersUnderTLSAndHandsOverWhenClosed(t *te
 	for _, m := range old {
 		m.kill()
 	}
-	b := c.pythonHolder("b", c.issue(certs.Request{Role: certs.Node, Name: "b"}))
+	b := c.pythonHolder("b", c.issue(certs.Request{Role: certs.Node, Name: "b"}), "TTL=6") // Its twin waits for most of that.
 	b.prints("token None")
 	a.signal(syscall.SIGTERM)
 	a.succeeds()

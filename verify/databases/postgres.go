@@ -48,7 +48,7 @@ func (postgresEngine) url(r *replica) string {
 }
 
 func (postgresEngine) holdFlags(m *machine) []string {
-	return []string{"--rebuild", permitted("$TENURE_SHARD") + " && " + m.site.dir + "/postgresql-rebuild $PWD/$TENURE_SHARD $(cat $TENURE_SHARD.port)"}
+	return []string{"--rebuild", permitted("$TENURE_SHARD") + " && " + m.site.dir + "/postgresql-rebuild"}
 }
 
 // pids includes whatever is starting or rebuilding the server.
@@ -78,7 +78,7 @@ func (postgresEngine) create(_ context.Context, s *shard) error {
 %[6]s" >>%[4]s/postgresql.conf`, s.site.dir, first.machine.dir, postgresBin, first.dir, s.port, postgresSettings)
 	if _, rival := s.site.manager.(patroni); !rival {
 		for _, r := range s.replicas {
-			script += fmt.Sprintf("\n[ -d %[1]s ] || cp -a %[2]s %[1]s; echo %[3]d >%[1]s.port", r.dir, first.dir, s.port)
+			script += fmt.Sprintf("\n[ -d %[1]s ] || cp -a %[2]s %[1]s", r.dir, first.dir)
 		}
 	}
 	return rig.Run(exec.Command("sh", "-ec", script))

@@ -18,7 +18,10 @@ func (d *driver) start(ctx context.Context) error {
 		if err := d.server.checkUnlogged(); err != nil {
 			return err
 		}
-		seen, _ := d.look(ctx, nil, nil) // What the files do not show, the server will, or else why it does not start.
+		seen, err := d.look(ctx, nil, nil)
+		if err != nil && err != database.ErrUnknown && err != errNoCheckpoint && !d.server.has("backup_label") {
+			return err // A start would erase evidence that has not been looked at.
+		}
 		if err := d.guard.Admit(database.Act{Purpose: database.ToDemote}, seen.Observation); errors.Is(err, database.ErrOtherShard) {
 			return err
 		}
@@ -27,11 +30,11 @@ func (d *driver) start(ctx context.Context) error {
 				return err
 			}
 		}
-		if seen.last.end != 0 {
-			_, err := d.server.signOnward(seen.timeline, "") // A promotion may have been cut short.
-			return err
+		if seen.last.end == 0 {
+			return nil
 		}
-		return context.Cause(ctx)
+		_, err = d.server.signOnward(seen.timeline, "") // A promotion may have been cut short.
+		return err
 	})
 }
 

@@ -134,3 +134,33 @@ func (x extent) checkWhole() error {
 	}
 	return nil
 }
+
+// checkUnreplayed fails if a sealed standby has confirmed WAL that has since been damaged, which recovery would take for the end. What it
+// has received may rightly end within a record, but only with a page. One that cannot be asked has restarted, or has replayed all it can.
+func (s *server) checkUnreplayed(ctx context.Context, conn session, x extent) error {
+	var replayed, received uint64
+	if conn == nil {
+		return nil
+	}
+	err := conn.QueryRow(ctx, "select pg_last_wal_replay_lsn() - '0/0', coalesce(pg_last_wal_receive_lsn() - '0/0', 0)").Scan(&replayed, &received)
+	if isBusy(err) || err == nil && replayed >= max(received, x.last.end) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	r, err := s.readWAL(x.timeline, x.history)
+	if err != nil {
+		return err
+	}
+	defer r.close()
+	last, err := r.record(replayed)
+	if err == errNoRecord {
+		last, err = record{end: replayed}, nil
+	} else if err == nil {
+		last, err = r.last(ctx, last)
+	}
+	if err == nil && (last.end < x.last.end || last.end < received && (r.at < received || received%uint64(len(r.page)) != 0)) {
+		return fmt.Errorf("its WAL is damaged after %X/%X, and it has confirmed more", last.end>>32, uint32(last.end))
+	}
+	return err
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -21,6 +22,8 @@ type link struct {
 	holder     client.Route
 	postmaster int
 	settings   settings
+	// led says that the server was the last primary, and may still have the slots that it had then.
+	led bool
 }
 
 // Follow returns once the holder says that this standby has caught up.
@@ -37,15 +40,64 @@ func (d *driver) Follow(ctx context.Context, holder database.Holder) error {
 		return err
 	}
 	defer p.conn.Close(ctx)
-	if d.isLinked(holder.Route) {
-		err = d.writePassword(p)
-	} else {
+	if l := d.link.Load(); d.isLinked(holder.Route) && d.hasSlot(ctx, p, l) { // The holder's address or the password may have changed.
+		err = d.pointAt(ctx, p, *l)
+	} else if err = p.evict(ctx, d.node); err == nil {
 		err = d.connect(ctx, p, holder)
+	}
+	if err == nil {
+		err = d.awaitStream(ctx, p, holder.Route)
 	}
 	if err != nil {
 		return err
 	}
-	return d.awaitStream(ctx, p, holder.Route)
+	_ = d.visit(ctx, holder.Quorum, func(conn session, _ error) error { return d.tidy(ctx, conn) }) // Otherwise the next call does it.
+	return d.server.shunArchive()
+}
+
+// hasSlot is false if the link's slot has been dropped, or something else has got in on it.
+func (d *driver) hasSlot(ctx context.Context, p *primary, l *link) bool {
+	var active, ours bool
+	if slot := l.settings["primary_slot_name"]; slot != "" && p.conn.QueryRow(ctx, "select active from pg_replication_slots where slot_name = $1", slot).Scan(&active) != nil {
+		return false
+	}
+	return !active || d.pool.QueryRow(ctx, "select exists (select from pg_stat_wal_receiver where status = 'streaming')").Scan(&ours) != nil || ours
+}
+
+// tidy does what needs a session, which a standby may take only once it follows. If it must be restarted, that ends the link.
+func (d *driver) tidy(ctx context.Context, conn session) error {
+	present := d.link.Load()
+	if conn == nil || present == nil {
+		return nil
+	}
+	if lacking, err := d.server.lackingLimits(ctx, conn, nil); len(lacking) > 0 || err != nil {
+		d.link.Store(nil)
+		return err
+	}
+	l := *present
+	// The readers of a former primary's slots have gone to its successor, and the slots would keep WAL for ever.
+	_, err := conn.Exec(ctx, "select pg_drop_replication_slot(slot_name) from pg_replication_slots where not active and ($1 or starts_with(slot_name, $2))", l.led, slotPrefix)
+	if err != nil {
+		return err
+	}
+	l.led, l.settings = false, l.settings.with(settings{"restore_command": gated(coveredCommand(ctx, conn))})
+	if d.link.Store(&l); d.server.configured().include(l.settings) {
+		return nil
+	}
+	return d.server.configure(l.settings)
+}
+
+// streaming is a file that keeps a standby from its archive, which may be slow or may hang, and would be asked just as the primary dies.
+// A backup leaves it out, and so is restored as the administrator has set it up.
+const streaming = "pgsql_tmp.streaming"
+
+func (s *server) shunArchive() error { return os.WriteFile(s.path(streaming), nil, 0o600) }
+
+func gated(command string) string {
+	if command == "" {
+		return ""
+	}
+	return fmt.Sprintf("%s [ -e %s ] && exit 1; %s", covers["restore_command"], streaming, command)
 }
 
 func (d *driver) isLinked(holder client.Route) bool {
@@ -60,8 +112,7 @@ func (d *driver) hearsFrom(ctx context.Context, holder database.Holder) (hears b
 		if err != nil || conn == nil || seen.Reach.Epoch != holder.Token {
 			return err
 		}
-		if lacking, err := d.server.lackingLimits(ctx, conn, nil); len(lacking) > 0 {
-			d.link.Store(nil)
+		if err := d.tidy(ctx, conn); err != nil || !d.isLinked(holder.Route) {
 			return err
 		}
 		return conn.QueryRow(ctx, "select exists (select from pg_stat_wal_receiver where status = 'streaming' and extract(epoch from now() - last_msg_receipt_time) < $1)",
@@ -78,18 +129,21 @@ func (d *driver) connect(ctx context.Context, p *primary, holder database.Holder
 			_, unfit := d.checkFit(ctx, p, nil)
 			return false, cmp.Or(unfit, err)
 		}
-		if !d.server.isStandby() {
-			return false, errors.New("the server is a primary, and has no lease")
-		}
 		if err := d.sealOwn(ctx); err != nil {
 			return false, err
 		}
 		postmaster := d.server.postmaster()
 		err := d.visit(ctx, holder.Quorum, func(conn session, _ error) error {
-			if err := d.prepare(ctx, p, conn); err != nil {
+			seen, err := d.prepare(ctx, p, conn)
+			if err != nil {
 				return err
 			}
-			return d.pointAt(ctx, p, link{holder: holder.Route, postmaster: postmaster})
+			slot, err := p.newSlot(ctx, d.node)
+			if err = cmp.Or(err, d.server.shunArchive()); err != nil {
+				return err
+			}
+			following := sealed.with(uncovered).with(settings{"primary_slot_name": slot, "restore_command": gated(coveredCommand(ctx, conn))})
+			return d.pointAt(ctx, p, link{holder.Route, postmaster, following, seen.signer.node == d.node})
 		})
 		if isAway(err) {
 			return false, nil
@@ -98,31 +152,25 @@ func (d *driver) connect(ctx context.Context, p *primary, holder database.Holder
 	})
 }
 
-func (d *driver) prepare(ctx context.Context, p *primary, conn session) error {
+func (d *driver) prepare(ctx context.Context, p *primary, conn session) (seen sight, err error) {
 	if err := d.server.awaitSeal(ctx, conn); err != nil {
-		return err
+		return seen, err
 	}
-	seen, err := d.checkFit(ctx, p, conn)
-	if err != nil {
-		return err
+	if seen, err = d.checkFit(ctx, p, conn); err != nil {
+		return seen, err
 	}
 	if _, err := d.server.signOnward(seen.timeline, ""); err != nil || conn == nil {
-		return err
-	}
-	if seen.signer.node == d.node { // The readers of a former primary's slots have gone to its successor, and the slots would keep WAL for ever.
-		if _, err := conn.Exec(ctx, "select pg_drop_replication_slot(slot_name) from pg_replication_slots where not active"); err != nil {
-			return err
-		}
+		return seen, err
 	}
 	lacking, err := d.server.lackingLimits(ctx, conn, p.limits)
 	if err != nil || len(lacking) == 0 {
-		return err
+		return seen, err
 	}
 	d.log.Warn("restarting the standby with the primary's higher limits", "settings", strings.Join(lacking.assignments(), " "))
 	if err := d.server.configure(lacking); err != nil {
-		return err
+		return seen, err
 	}
-	return cmp.Or(d.server.stop(ctx, d.server.postmaster()), errDown)
+	return seen, cmp.Or(d.server.stop(ctx, d.server.postmaster()), errDown)
 }
 
 // checkFit fails unless the data can follow the primary as it is. An error matches ErrNeedsRebuild only if the data is missing, or is of
@@ -137,8 +185,9 @@ func (d *driver) checkFit(ctx context.Context, p *primary, conn session) (seen s
 	case fmt.Sprint(seen.control.System) != p.system:
 		return seen, fmt.Errorf("%w: the holder has another database: its system identifier is %s, and that of %s is %d",
 			database.ErrForeign, p.system, d.server.dir, seen.control.System)
-	case errors.Is(err, database.ErrUnknown) && p.sharesAReignWith(seen.history):
-		seen.Data, seen.Reach.Offset, err = database.Led, seen.last.end, nil
+	case errors.Is(err, database.ErrUnknown) && (seen.signer.shard != "" || d.server.isStarved() && p.sharesAReignWith(seen.history)):
+		// Its table cannot be read, but its history shows whose it is, and whether the primary's continues that.
+		seen.Data, seen.Shard, seen.Reach.Offset, err = database.Led, seen.signer.shard, seen.last.end, nil
 	case err == errNoCheckpoint && seen.Data == database.Led:
 		err = needsRebuild("%v", err)
 	}
@@ -157,14 +206,14 @@ func (d *driver) checkFit(ctx context.Context, p *primary, conn session) (seen s
 	return seen, d.checkFetched(p, seen.timeline)
 }
 
-// sharesAReignWith reports whether a history has a signature that the primary's has too, or is wholly part of that.
+// sharesAReignWith reports whether a history has a signature that the primary's has too.
 func (p *primary) sharesAReignWith(h history) bool {
 	for line := range strings.Lines(string(h.trimmed())) {
 		if signatureLine.MatchString(line) {
 			return strings.Contains(string(p.history), line)
 		}
 	}
-	return p.history.continues(h)
+	return false
 }
 
 // checkFetched fails if recovery is heading for a later timeline that is not the primary's.
@@ -210,7 +259,7 @@ func (d *driver) pointAt(ctx context.Context, p *primary, l link) error {
 	if p.conn.Config().Password != "" { // The path leads nowhere on another machine or after a restart, so no copy logs in under our name.
 		more["passfile"] = fmt.Sprintf("/proc/%d/cwd/%s", l.postmaster, passfile)
 	}
-	l.settings = sealed.with(uncovered).with(settings{"primary_conninfo": p.login.with(more).conninfo(), "tenure.node": d.node})
+	l.settings = l.settings.with(settings{"primary_conninfo": p.login.with(more).conninfo(), "tenure.node": d.node})
 	if d.server.postmaster() != l.postmaster {
 		return errDown
 	}
@@ -231,6 +280,7 @@ func (d *driver) writePassword(p *primary) error {
 // awaitStream returns once the standby has the primary's token, and has confirmed all that it had been sent when it was first seen.
 func (d *driver) awaitStream(ctx context.Context, p *primary, holder client.Route) error {
 	var mark uint64
+	l := d.link.Load()
 	diagnosed := time.Now()
 	return until(ctx, func() (bool, error) {
 		if !d.isLinked(holder) {
@@ -238,7 +288,8 @@ func (d *driver) awaitStream(ctx context.Context, p *primary, holder client.Rout
 		}
 		var sent, flushed uint64
 		err := p.conn.QueryRow(ctx, `select coalesce(max(sent_lsn) - '0/0', 0), coalesce(max(flush_lsn) - '0/0', 0) from pg_stat_replication
-			where application_name = $1 and state = 'streaming'`, d.node).Scan(&sent, &flushed)
+			where application_name = $1 and state = 'streaming' and ($2 = '' or pid in (select active_pid from pg_replication_slots where slot_name = $2))`,
+			d.node, l.settings["primary_slot_name"]).Scan(&sent, &flushed)
 		if mark == 0 && sent > p.history.began() {
 			mark = sent
 		}
@@ -252,6 +303,9 @@ func (d *driver) awaitStream(ctx context.Context, p *primary, holder client.Rout
 
 // diagnose fails if a standby that does not stream yet never will: it needs WAL that neither the primary nor an archive has.
 func (d *driver) diagnose(ctx context.Context, p *primary) error {
+	if d.server.has(streaming) && d.server.configured()["restore_command"] != "" {
+		return os.Remove(d.server.path(streaming))
+	}
 	beyondArchive := true
 	err := d.pool.QueryRow(ctx, `select current_setting('restore_command') = '' or exists (select from pg_stat_activity
 		where backend_type = 'startup' and wait_event in ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval'))`).Scan(&beyondArchive)
@@ -263,7 +317,7 @@ func (d *driver) diagnose(ctx context.Context, p *primary) error {
 		err = p.checkDescent(x)
 	}
 	if err == nil {
-		_, err = p.fetch(ctx, x.last.end)
+		_, err = p.fetch(ctx, x.last.end, 0)
 	}
 	return err
 }

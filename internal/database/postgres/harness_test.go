@@ -72,11 +72,7 @@ type replica struct {
 // trio returns a primary under token 1 with two standbys, and an empty table t.
 func trio(t *testing.T, conf ...string) (a, b, c *replica) {
 	t.Parallel()
-	subnet := rig.Subnet()
-	a, b, c = newReplica(t, "a", subnet+"1", conf), newReplica(t, "b", subnet+"2", conf), newReplica(t, "c", subnet+"3", conf)
-	a.initdb()
-	a.run("cp", "-a", "data", b.home)
-	a.run("cp", "-a", "data", c.home)
+	a, b, c = founders(t, conf...)
 	for _, r := range []*replica{a, b, c} {
 		r.demote()
 		r.position(false)
@@ -84,6 +80,16 @@ func trio(t *testing.T, conf ...string) (a, b, c *replica) {
 	}
 	a.promote(1, b, c)
 	a.exec("create table t (id int)")
+	return a, b, c
+}
+
+// founders returns three copies of a database that has never run.
+func founders(t *testing.T, conf ...string) (a, b, c *replica) {
+	subnet := rig.Subnet()
+	a, b, c = newReplica(t, "a", subnet+"1", conf), newReplica(t, "b", subnet+"2", conf), newReplica(t, "c", subnet+"3", conf)
+	a.initdb()
+	a.run("cp", "-a", "data", b.home)
+	a.run("cp", "-a", "data", c.home)
 	return a, b, c
 }
 
@@ -269,4 +275,12 @@ func (r *replica) await(condition string) {
 func (r *replica) awaitRows(ids string) {
 	r.t.Helper()
 	r.await("(select string_agg(id::text, ' ' order by id) from public.t) = '" + ids + "'")
+}
+
+// strand stops a standby's receiving, and drops its slot as the primary's checks would in time.
+func (r *replica) strand(standby *replica) {
+	standby.position(true)
+	r.retry(func() error {
+		return second(r.pool.Exec(r.ctx, "select pg_drop_replication_slot(slot_name) from pg_replication_slots where starts_with(slot_name, $1)", slotsOf(standby.node)))
+	})
 }

@@ -84,26 +84,29 @@ func (p *primary) checkSameWAL(ctx context.Context, s *server, x extent) error {
 		return err
 	}
 	defer r.close()
-	r.at = x.last.start
-	ours, err := r.restOfPage(0)
-	if err != nil {
+	if _, err := r.record(x.last.start); err != nil {
 		return err
 	}
-	theirs, err := p.fetch(ctx, x.last.start)
-	if size := min(len(ours), len(theirs), int(x.last.length)); err == nil && (size == 0 || !bytes.Equal(ours[:size], theirs[:size])) {
-		return needsRebuild("its last record is not the holder's")
+	from := r.segmentAt // The last record alone may be the same checkpoint in both.
+	ours := make([]byte, r.at-from)
+	if _, err := r.segment.ReadAt(ours, 0); err != nil {
+		return err
+	}
+	theirs, err := p.fetch(ctx, from, len(ours))
+	if err == nil && !bytes.HasPrefix(theirs, ours) {
+		return needsRebuild("its last WAL is not the holder's")
 	}
 	return err
 }
 
 // fetch asks for some WAL as a standby does. A list of files would not show what an archive has had renamed.
-func (p *primary) fetch(ctx context.Context, offset uint64) ([]byte, error) {
+func (p *primary) fetch(ctx context.Context, offset uint64, size int) (wal []byte, err error) {
 	conn, err := p.login.replicate(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer conn.PgConn().Conn().Close()
-	timeline := (&walReader{timeline: p.timeline, endings: p.history.endings()}).timelineOf(record{start: offset})
+	timeline := (&walReader{timeline: p.timeline, endings: p.history.endings()}).timelineOf(record{start: offset + uint64(max(size-1, 0))})
 	wire := conn.PgConn().Frontend()
 	wire.SendQuery(&pgproto3.Query{String: fmt.Sprintf("START_REPLICATION %X/%X TIMELINE %d", offset>>32, uint32(offset), timeline)})
 	for err = wire.Flush(); err == nil; {
@@ -111,8 +114,11 @@ func (p *primary) fetch(ctx context.Context, offset uint64) ([]byte, error) {
 		message, err = conn.PgConn().ReceiveMessage(ctx)
 		switch message := message.(type) {
 		case *pgproto3.CopyData:
-			if wal, found := bytes.CutPrefix(message.Data, []byte("w")); found {
-				return wal[min(len(wal), len("start...end.....time....")):], nil
+			if more, found := bytes.CutPrefix(message.Data, []byte("w")); found {
+				wal = append(wal, more[min(len(more), len("start...end.....time....")):]...)
+			}
+			if len(wal) >= size {
+				return wal, nil
 			}
 		case *pgproto3.ErrorResponse:
 			const undefinedFile = "58P01"

@@ -67,9 +67,8 @@ func (d *driver) visit(ctx context.Context, quorum client.Quorum, do func(conn s
 	greeting, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	defer time.AfterFunc(time.Second, func() {
-		if d.server.isStarved() {
-			giveUp()
-		}
+		_ = until(greeting, func() (bool, error) { return d.server.isStarved(), nil }) // Otherwise the visit is over.
+		giveUp()
 	}).Stop()
 	var flaw error
 	conn, err := d.pool.Acquire(greeting)
@@ -90,7 +89,7 @@ func (d *driver) visit(ctx context.Context, quorum client.Quorum, do func(conn s
 		return unsuitable("the URL's user must be a superuser")
 	case strings.HasPrefix(sqlState(err), "28"):
 		return fmt.Errorf("%w: %w", database.ErrUnsuitable, err)
-	case (sqlState(err) == "57P03" || greeting.Err() != nil && ctx.Err() == nil) && d.server.isStarved():
+	case (sqlState(err) == "57P03" || isBusy(err) || greeting.Err() != nil && ctx.Err() == nil) && d.server.isStarved():
 		return do(nil, unnamable)
 	}
 	return err
@@ -134,7 +133,7 @@ func (d *driver) look(ctx context.Context, conn session, flaw error) (seen sight
 	}
 	seen.Observation = database.Observation{
 		Data: database.Led, Shard: seen.signer.shard, Reach: client.Position{Epoch: seen.signer.token, Offset: seen.last.end},
-		Primary: d.server.postmaster() != 0 && !d.server.isStandby(), Flaw: flaw,
+		Primary: d.server.isPrimary(), Flaw: flaw,
 	}
 	if seen.signer.token == 0 || d.server.has(adoption) {
 		seen.Data, seen.Reach.Epoch = database.Unled, 0

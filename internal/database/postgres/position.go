@@ -14,6 +14,9 @@ import (
 func (d *driver) Position(ctx context.Context, vacant bool) (position client.Position, err error) {
 	gaveUp := until(ctx, func() (bool, error) {
 		if err := d.start(ctx); err != nil {
+			if _, refusal := d.admit(ctx, nil, nil, database.Act{Purpose: database.ToRead}); errors.Is(refusal, database.ErrForked) {
+				return false, refusal
+			}
 			return false, err
 		}
 		if !vacant && d.demoted.Load() && d.server.isStarting() {
@@ -21,7 +24,7 @@ func (d *driver) Position(ctx context.Context, vacant bool) (position client.Pos
 				return true, nil
 			}
 		}
-		if vacant && d.server.isStandby() { // Even one that takes no session must stop receiving.
+		if vacant { // Even one that takes no session must stop receiving.
 			if err := d.sealOwn(ctx); err != nil {
 				return false, err
 			}
@@ -31,13 +34,18 @@ func (d *driver) Position(ctx context.Context, vacant bool) (position client.Pos
 			position, err = d.read(ctx, conn, vacant)
 			return err
 		})
-		return vacant || !isAway(err), nil
+		return vacant || !isAway(err) && err != database.ErrUnknown, nil
 	})
 	return position, cmp.Or(gaveUp, err)
 }
 
-// sealOwn begins a seal, unless the files show the data to be another shard's.
+var errPrimary = errors.New("the server is a primary, and has no lease")
+
+// sealOwn begins a standby's seal, unless the files show the data to be another shard's.
 func (d *driver) sealOwn(ctx context.Context) error {
+	if d.server.isPrimary() {
+		return errPrimary
+	}
 	if _, err := d.admit(ctx, nil, nil, database.Act{Purpose: database.ToDemote}); errors.Is(err, database.ErrOtherShard) {
 		return err
 	}
@@ -45,7 +53,7 @@ func (d *driver) sealOwn(ctx context.Context) error {
 }
 
 func (d *driver) read(ctx context.Context, conn session, vacant bool) (position client.Position, err error) {
-	if vacant && d.server.isStandby() {
+	if vacant {
 		if err := d.server.awaitSeal(ctx, conn); err != nil {
 			return position, err
 		}
@@ -54,10 +62,12 @@ func (d *driver) read(ctx context.Context, conn session, vacant bool) (position 
 	switch {
 	case err != nil:
 		return position, err
+	case !seen.Primary && vacant:
+		return seen.Reach, cmp.Or(seen.checkWhole(), d.server.checkUnreplayed(ctx, conn, seen.extent))
 	case !seen.Primary:
 		return seen.Reach, seen.checkWhole()
 	case vacant || conn == nil:
-		return position, errors.New("the server is a primary, and has no lease")
+		return position, errPrimary
 	}
 	seen.Reach.Offset, err = commitWith(ctx, conn, d.confirmers(*d.quorum.Load()))
 	return seen.Reach, err

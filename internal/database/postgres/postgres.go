@@ -15,12 +15,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -47,6 +49,7 @@ type driver struct {
 	reign     atomic.Pointer[reign]
 	demoted   atomic.Bool
 	link      atomic.Pointer[link]
+	idleSince map[string]time.Time // By slot.
 	floorless sync.Once
 }
 
@@ -157,11 +160,6 @@ func (d *driver) setQuorum(ctx context.Context, quorum client.Quorum) error {
 			return err
 		}
 	}
-	if err := layFloor(ctx, d.pool); err != nil {
-		d.floorless.Do(func() {
-			d.log.Warn("ALTER SYSTEM RESET would lift the quorum for a moment; end postgresql.conf with this line", "line", floor, "because", err)
-		})
-	}
 	d.quorum.Store(&quorum)
 	if err := d.server.configure(settings{"synchronous_standby_names": names, "tenure.node": d.node, "primary_conninfo": ""}); err != nil {
 		return err
@@ -185,18 +183,22 @@ func (d *driver) Check(ctx context.Context) error {
 		err = d.restore(ctx)
 		d.changing.Unlock()
 	}
-	if isFull(err) {
+	if isBusy(err) {
 		return fmt.Errorf("%w: %w", database.ErrBusy, err)
 	}
 	return err
 }
 
-// restore puts back what keeps a primary's writes safe. Any that it has confirmed alone meanwhile are best saved by letting it lead on.
+// restore puts back what keeps a primary's writes safe. If it may have confirmed some alone, it leads on only once a standby has those.
 func (d *driver) restore(ctx context.Context) error {
 	if !d.server.has("standby.signal") {
 		if err := d.server.pin(); err != nil {
 			return err
 		}
+	}
+	d.layFloor(ctx)
+	if err := d.dropIdleSlots(ctx); err != nil {
+		return err
 	}
 	quorum := *d.quorum.Load()
 	wanted, err := d.standbyNames(quorum)
@@ -216,16 +218,27 @@ func (d *driver) restore(ctx context.Context) error {
 			return err
 		}
 	}
-	if names == wanted && d.server.configured().include(settings{"synchronous_standby_names": wanted}) {
+	if names != wanted || !d.server.configured().include(settings{"synchronous_standby_names": wanted}) {
+		if err := d.setQuorum(ctx, quorum); err != nil && !errors.Is(err, errNoStandby) {
+			return err
+		}
+	}
+	if wanted == "" || len(weak) == 0 && (names == wanted || names == nobody) {
 		return nil
 	}
-	if names != nobody {
-		d.log.Warn("synchronous_standby_names is put back; leave it to tenure hold", "was", names)
-	}
-	if err := d.setQuorum(ctx, quorum); !errors.Is(err, errNoStandby) {
-		return err
+	d.log.Warn("commits may have been confirmed without the quorum, whose settings are put back", "synchronous_standby_names", names)
+	if _, err := commitWith(ctx, d.pool, d.confirmers(quorum)); err != nil {
+		return fmt.Errorf("%w: %w", database.ErrAlone, err)
 	}
 	return nil
+}
+
+func (d *driver) layFloor(ctx context.Context) {
+	if err := layFloor(ctx, d.pool); errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
+		d.floorless.Do(func() {
+			d.log.Warn("ALTER SYSTEM RESET would lift the quorum for a moment; end postgresql.conf with this line", "line", floor, "because", err)
+		})
+	}
 }
 
 // Demote restarts a primary, since PostgreSQL has no other way back to being a standby.

@@ -79,3 +79,41 @@ func TestConfiguringKeepsTheAdministratorsSettings(t *testing.T) {
 		t.Errorf("the file is now:\n%s", got)
 	}
 }
+
+func TestAHistoryHasTheTokenOnlyOfATimelineThatWasSigned(t *testing.T) {
+	ours := signature{7, "db-1", "team/orders, old.\n"}
+	signed := "# The next timeline is that of token 5.\n\n1\t0/A0\twhy\n" + history(ours.String()) + "\n2\t0/B0\twhy\n"
+	for h, own := range map[history]bool{signed: true, signed + history(signature{9, "b", "c"}.String()): true, signed + "\n3\t0/C0\twhy\n": false} {
+		if last, isOwn := h.lastSignature(); last != ours || isOwn != own {
+			t.Errorf("%q gave %v and %v", h, last, isOwn)
+		}
+	}
+}
+
+func TestASealHidesTheAdministratorsCommandAndThenGivesItBack(t *testing.T) {
+	s := &server{dir: t.TempDir()}
+	if err := os.WriteFile(s.path("postgresql.auto.conf"), []byte("restore_command = 'cp ''a b''/%f %p'\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if err := s.writeSeal(); err != nil || s.seal() == "" {
+		t.Fatalf("the seal gave %v and %v", err, s.configured())
+	}
+	if err := s.configure(uncovered); err != nil || s.seal() != "" || s.configured()["restore_command"] != "cp 'a b'/%f %p" {
+		t.Errorf("its end gave %v and %v", err, s.configured())
+	}
+}
+
+func TestDataOnAVolumeThatIsNotMountedIsNotBlank(t *testing.T) {
+	home := t.TempDir()
+	for dir, blank := range map[string]bool{home + "/data": true, home + "/volume/data": false} {
+		if d := (&driver{server: &server{dir: dir}}); d.IsBlank() != blank {
+			t.Errorf("%s is blank: %v", dir, !blank)
+		}
+	}
+	const listed = "/dev/a / ext4\n#/dev/b /srv ext4\n/dev/c /srv/pg/ xfs\n/dev/d /srv/p xfs\n"
+	for mounted, want := range map[string]string{"/dev/a / ext4\n": "/srv/pg", "/dev/c /srv/pg xfs\n": ""} {
+		if got := unmountedAbove("/srv/pg/main", listed, mounted); got != want {
+			t.Errorf("with %q mounted, %q is missed", mounted, got)
+		}
+	}
+}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 	"syscall"
 
 	"tenure/internal/core/timing"
@@ -18,9 +17,6 @@ import (
 func (d *driver) Promote(ctx context.Context, p database.Promotion) error {
 	d.quorum.Store(&p.Quorum)
 	d.demoted.Store(false)
-	if !d.server.isStandby() {
-		return errors.New("the server is not a standby")
-	}
 	if err := d.sealOwn(ctx); err != nil {
 		return err
 	}
@@ -30,6 +26,7 @@ func (d *driver) Promote(ctx context.Context, p database.Promotion) error {
 	if err := d.publish(ctx, p.Token); err != nil {
 		d.log.Warn("the table tenure.epoch does not show the token", "because", err)
 	}
+	d.layFloor(ctx)
 	awhile, cancel := context.WithTimeout(ctx, timing.ReplicaWait)
 	defer cancel()
 	err := until(awhile, func() (bool, error) {
@@ -53,6 +50,9 @@ func (d *driver) takeOver(ctx context.Context, conn session, flaw error, p datab
 	}
 	seen, err := d.admit(ctx, conn, flaw, database.Act{Purpose: database.ToLead, Token: p.Token, Quorum: p.Quorum})
 	if err = cmp.Or(err, seen.checkWhole()); err != nil {
+		return err
+	}
+	if err := d.server.checkUnreplayed(ctx, conn, seen.extent); err != nil {
 		return err
 	}
 	if err := p.Admit(seen.Reach); err != nil {
@@ -102,12 +102,8 @@ func (d *driver) leaveRecovery(ctx context.Context, conn session, postmaster int
 // probeOnly returns the restore_command for a promotion. It lets the administrator's own fetch only the histories of timelines that are
 // unknown here, by which PostgreSQL finds a number that the archive lacks. The archive's copy of a known history has no signature.
 func probeOnly(ctx context.Context, conn session, known uint32) string {
-	var theirs string
-	if conn != nil {
-		_ = conn.QueryRow(ctx, "select setting from pg_file_settings where lower(name) = 'restore_command' and not starts_with(setting, $1) order by seqno desc limit 1",
-			covers["restore_command"]).Scan(&theirs) // As a rule there is none.
-	}
-	if theirs == "" || strings.Contains(theirs, "\n") {
+	theirs := coveredCommand(ctx, conn)
+	if theirs == "" {
 		return covers["restore_command"] + " exit 1"
 	}
 	return fmt.Sprintf(`%s case %%f in *.history) [ $((0x$(basename %%f .history))) -gt %d ] || exit 1;; *) exit 1;; esac; %s`, covers["restore_command"], known, theirs)
@@ -117,8 +113,9 @@ func probeOnly(ctx context.Context, conn session, known uint32) string {
 // kills one that has started just before it was made.
 func (s *server) requestPromotion(ctx context.Context, conn session, postmaster int) error {
 	if conn != nil {
-		_, err := conn.Exec(ctx, "select pg_promote(wait => false)")
-		return err
+		if _, err := conn.Exec(ctx, "select pg_promote(wait => false)"); !isBusy(err) {
+			return err
+		}
 	}
 	if postmaster == 0 || s.postmaster() != postmaster {
 		return errDown
@@ -132,7 +129,7 @@ func (s *server) requestPromotion(ctx context.Context, conn session, postmaster 
 // publish shows the token in a table, for applications and for the release before. No choice depends on it, so whatever an administrator
 // has attached to that table may fail this, and not the promotion.
 func (d *driver) publish(ctx context.Context, token uint64) error {
-	const shielded = "set local synchronous_commit = local; set local session_replication_role = replica; set local lock_timeout = '1s';"
+	const shielded = "set local synchronous_commit = local; set local session_replication_role = replica;"
 	const store = "delete from tenure.epoch; insert into tenure.epoch values ($1, $2)"
 	err := until(ctx, func() (bool, error) { // The postmaster hears of the promotion last.
 		_, err := d.pool.Exec(ctx, shielded+`create schema if not exists tenure;

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"os"
 	"strings"
+	"time"
 )
 
 // A standby is *sealed* while it takes WAL from nowhere: neither from a primary, nor from an archive.
@@ -15,27 +15,38 @@ import (
 // Recovery itself says when that is so. A seal's restore_command fetches nothing, and only notes that it has been run. Recovery runs it
 // while it has no receiver, and has by then read the empty primary_conninfo that was written with it. None of that needs a session.
 
-// receipt is the file in which the command notes its seal and what it was asked for. Backups leave out a name with that prefix.
-const receipt = "pgsql_tmp.sealed"
+// receipts begins the names of the files in which the command notes that it has been run, that it has been asked for WAL, and that it
+// has since been asked for a timeline, as happens once there is no more WAL. Backups leave out a name with that prefix.
+const receipts = "pgsql_tmp.sealed."
 
 // sealed has the retry interval because PostgreSQL would wait 5 s before it tried a primary again, and commits may be waiting for it.
 var sealed = settings{
-	"primary_conninfo": "", "synchronous_standby_names": nobody, "wal_retrieve_retry_interval": "200ms",
+	"primary_conninfo": "", "primary_slot_name": "", "synchronous_standby_names": nobody, "wal_retrieve_retry_interval": "200ms",
 	"recovery_min_apply_delay": covers["recovery_min_apply_delay"],
 }
 
-func sealCommand(name string) string {
-	return fmt.Sprintf("%s echo %s %%f >%s; exit 1", covers["restore_command"], name, receipt)
+func sealCommand(receipt string) string {
+	return fmt.Sprintf("%s r=%s; : >$r; case %%f in *.history) [ -e $r.wal -a ! -e $r.end ] && : >$r.end;; *) : >$r.wal;; esac; exit 1", covers["restore_command"], receipt)
 }
 
-// seal returns the name of the one that is in the settings, if any.
-func (s *server) seal() (name string) {
+// seal returns the receipt of the one that is in the settings, if any.
+func (s *server) seal() (receipt string) {
 	present := s.configured()
-	_, name, _ = strings.Cut(present["restore_command"], " echo ")
-	if name, _, _ = strings.Cut(name, " "); present["restore_command"] != sealCommand(name) || !present.include(sealed) {
+	_, receipt, _ = strings.Cut(present["restore_command"], " r=")
+	if receipt, _, _ = strings.Cut(receipt, ";"); present["restore_command"] != sealCommand(receipt) || !present.include(sealed) {
 		return ""
 	}
-	return name
+	return receipt
+}
+
+func (s *server) removeReceipts() error {
+	files, err := os.ReadDir(s.dir)
+	for _, file := range files {
+		if strings.HasPrefix(file.Name(), receipts) {
+			err = cmp.Or(err, os.RemoveAll(s.path(file.Name())))
+		}
+	}
+	return err
 }
 
 // writeSeal needs s.mu. Each seal has a new name, so that no earlier one's receipt passes for it.
@@ -43,7 +54,10 @@ func (s *server) writeSeal() error {
 	if s.seal() != "" {
 		return nil
 	}
-	return s.write(sealed.with(settings{"restore_command": sealCommand(rand.Text())}))
+	if reached, _, _ := s.timelines(); s.has("backup_label") && (reached == 0 || s.postmaster() != 0) {
+		return s.write(sealed.with(uncovered)) // A restored backup may have no WAL at all, until it has read its label and asked an archive.
+	}
+	return cmp.Or(s.removeReceipts(), s.write(sealed.with(settings{"restore_command": sealCommand(receipts + rand.Text())})))
 }
 
 // beginSeal does not wait for the server.
@@ -51,25 +65,22 @@ func (s *server) beginSeal() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	err := s.writeSeal()
-	if s.lastAskedFor() == "" {
+	if !s.hasReceipt() {
 		s.reload()
 	}
 	return err
 }
 
-// lastAskedFor is empty until recovery has run the present seal's command.
-func (s *server) lastAskedFor() string {
-	text, _ := os.ReadFile(s.path(receipt)) // It then shows nothing.
-	if name, file, _ := strings.Cut(strings.TrimSpace(string(text)), " "); name == s.seal() {
-		return file
-	}
-	return ""
+func (s *server) hasReceipt() bool {
+	receipt := s.seal()
+	return receipt != "" && s.has(receipt)
 }
 
-// isStarved reports whether a sealed standby has replayed all that it has. Recovery then looks for a new timeline, and sleeps.
+// isStarved reports whether a sealed standby has replayed all that it has, and has since had time to begin taking sessions.
 func (s *server) isStarved() bool {
-	c, _ := s.control() // Its state is then none.
-	return s.postmaster() != 0 && c.State == inArchiveRecovery && strings.HasSuffix(s.lastAskedFor(), ".history")
+	receipt := s.seal()
+	noted, err := os.Stat(s.path(receipt + ".end"))
+	return receipt != "" && err == nil && time.Since(noted.ModTime()).Abs() > time.Second && s.postmaster() != 0
 }
 
 // awaitSeal is given a session, if the server takes any, with which to clear recovery's way.
@@ -80,9 +91,9 @@ func (s *server) awaitSeal(ctx context.Context, conn session) error {
 		switch {
 		case pid == 0:
 			return false, errDown
-		case s.seal() == "":
-			return false, errors.New("the standby's settings were changed while it was being sealed")
-		case s.lastAskedFor() != "":
+		case s.seal() == "": // Its settings have been changed, or it has only just read a backup's label.
+			return false, s.beginSeal()
+		case s.hasReceipt():
 			return true, nil
 		case pid != told: // A server that was starting may have read its settings before they changed, and had no id yet by which to be told.
 			told = pid
@@ -101,6 +112,9 @@ func (s *server) unblock(ctx context.Context, conn session) error {
 	var paused, blocked bool
 	err := conn.QueryRow(ctx, `select case when pg_is_in_recovery() then pg_is_wal_replay_paused() else false end, exists (select from pg_stat_activity
 		where backend_type = 'startup' and (wait_event_type in ('Lock', 'BufferPin') or wait_event ~* '^(RecoveryConflict|Buffer(Pin|Cleanup))'))`).Scan(&paused, &blocked)
+	if isBusy(err) {
+		return nil
+	}
 	if blocked {
 		_, err = conn.Exec(ctx, "select pg_terminate_backend(pid) from pg_stat_activity where backend_type = 'client backend' and xact_start is not null and application_name <> $1", applicationName)
 	}

@@ -10,17 +10,22 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
+
+	"tenure/internal/process/procstat"
 )
 
 // A server is PostgreSQL as its files and processes show it. None of this needs SQL, which a standby may refuse until it has more WAL.
 type server struct {
 	node, dir, startCommand string
 	log                     *slog.Logger
+	lastSeen                atomic.Int64 // A postmaster's id.
 
 	mu       sync.Mutex // It guards the files that we write, and the fields below.
 	starting bool
@@ -58,13 +63,14 @@ func sameFile(a, b string) bool {
 	return err == nil && os.SameFile(first, second)
 }
 
-// owns reports whether a process is one of the server's. An id from a file proves nothing after a reboot.
+// owns reports whether a process is one of the server's. An id from a file proves nothing after a reboot. It opens no file, since we may
+// have none to spare.
 func (s *server) owns(pid int) bool {
 	if !sameFile(fmt.Sprintf("/proc/%d/cwd", pid), s.dir) {
 		return false
 	}
-	name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid)) // It may have ended.
-	return string(name) == "postgres\n" || string(name) == "postmaster\n"
+	program, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", pid)) // It may have ended.
+	return slices.Contains([]string{"postgres", "postmaster"}, filepath.Base(strings.TrimSuffix(program, " (deleted)")))
 }
 
 func (s *server) lockFile() string {
@@ -72,13 +78,18 @@ func (s *server) lockFile() string {
 	return string(text)
 }
 
-// postmaster returns the id of the server's main process, or zero if there is none.
+// postmaster returns the id of the server's main process, or zero if there is none. One that has been seen is not lost with its lock file.
 func (s *server) postmaster() int {
-	line, _, _ := strings.Cut(s.lockFile(), "\n")
-	if pid, err := strconv.Atoi(line); err == nil && s.owns(pid) {
+	if pid := int(s.lastSeen.Load()); pid != 0 && s.owns(pid) {
 		return pid
 	}
-	return 0
+	line, _, _ := strings.Cut(s.lockFile(), "\n")
+	pid, err := strconv.Atoi(line)
+	if err != nil || !s.owns(pid) {
+		pid = 0
+	}
+	s.lastSeen.Store(int64(pid))
+	return pid
 }
 
 // processes returns all that work in the data directory.
@@ -113,6 +124,8 @@ func (s *server) isStandby() bool {
 	return err == nil && s.has("standby.signal") && (c.State.wasStandbys() || c.State == inCrashRecovery ||
 		!strings.Contains(s.lockFile(), "\nready") && !strings.Contains(s.lockFile(), "\nstopping"))
 }
+
+func (s *server) isPrimary() bool { return s.postmaster() != 0 && !s.isStandby() }
 
 // stop begins with a fast shutdown, which sends the standbys all the WAL, so that the server can follow them with no rewind.
 // That may wait for ever, as for an archive or a standby that is lost. So it has three quarters of the time, and then becomes a crash.
@@ -150,8 +163,8 @@ func (s *server) beginShutdown(ctx context.Context, postmaster int) {
 	signalAll([]int{postmaster}, syscall.SIGINT)
 	err := until(ctx, func() (bool, error) { // It notes that it is stopping, sends the signals, and only then sleeps.
 		stopping := strings.Contains(s.lockFile(), "\nstopping")
-		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", postmaster))
-		return stopping && bytes.Contains(stat, []byte(") S ")) || !s.owns(postmaster), nil
+		stat, err := procstat.Read(postmaster)
+		return stopping && stat.State == "S" || errors.Is(err, procstat.ErrEnded), nil
 	})
 	if err == nil { // Otherwise they are about to be killed.
 		signalAll(children, syscall.SIGCONT)
@@ -192,7 +205,7 @@ func (s *server) start(prepare func() error) error {
 	if err := prepare(); err != nil {
 		return err
 	}
-	if err := errors.Join(s.pin(), s.forgetUnreachedTimelines(), s.writeSeal()); err != nil || s.startCommand == "" {
+	if err := errors.Join(s.pin(), s.forgetUnreachedTimelines(), s.removeReceipts(), s.writeSeal()); err != nil || s.startCommand == "" {
 		return err
 	}
 	// What is left of the last server would keep the next from starting. One that was killed as it began has left an empty file.

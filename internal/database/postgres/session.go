@@ -69,6 +69,7 @@ func (l login) config() (*pgxpool.Config, error) {
 	maps.Copy(c.RuntimeParams, settings{
 		"application_name": applicationName, "search_path": "pg_catalog", "client_encoding": "UTF8", "standard_conforming_strings": "on",
 		"default_transaction_isolation": "read committed", "default_transaction_read_only": "off", "statement_timeout": "0", "idle_session_timeout": "0",
+		"lock_timeout": "1s", // A standby keeps the locks of a primary that has died.
 	})
 	c.LookupFunc = func(_ context.Context, host string) ([]string, error) { return []string{host}, nil }
 	c.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -156,5 +157,5 @@ func isAway(err error) bool {
 	return unreachable || broken || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, errDown)
 }
 
-// isFull reports whether a login was refused because max_connections are all taken.
-func isFull(err error) bool { return sqlState(err) == "53300" }
+// isBusy reports whether max_connections are all taken, or a catalog is locked.
+func isBusy(err error) bool { return sqlState(err) == "53300" || sqlState(err) == "55P03" }

@@ -47,6 +47,15 @@ var covers = settings{"restore_command": ": tenure hold;", "recovery_min_apply_d
 // uncovered takes our lines away.
 var uncovered = settings{"restore_command": "", "recovery_min_apply_delay": ""}
 
+// coveredCommand returns the administrator's restore_command, if there is one and the server can be asked.
+func coveredCommand(ctx context.Context, conn session) (command string) {
+	if conn != nil {
+		_ = conn.QueryRow(ctx, "select setting from pg_file_settings where lower(name) = 'restore_command' and not starts_with(setting, $1) order by seqno desc limit 1",
+			covers["restore_command"]).Scan(&command) // As a rule there is none.
+	}
+	return strings.ReplaceAll(command, "\n", ";") // Our lines have no escape for that.
+}
+
 func (s *server) configuration() (string, error) {
 	text, err := os.ReadFile(s.path("postgresql.auto.conf"))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -182,14 +191,15 @@ func (s *server) findFlaw(ctx context.Context, conn session, synchronous bool, m
 		when name in ('hot_standby', 'fsync') and setting = 'off' then name || ' must be on'
 		when name = 'max_wal_senders' and setting::int < 2 * $2 + 2 then name || ' must be at least ' || 2 * $2 + 2
 		when name = 'synchronous_commit' and $1 and setting not in ('on', 'remote_apply') then 'under a quorum, synchronous_commit must be on or remote_apply'
+		when name = 'wal_receiver_status_interval' and setting = '0' then name || ' must not be 0, or this server would confirm no commit'
 		when name = any($3) and source = 'command line' then name || ' must not be on the command line'
 		when setting = boot_val or name = any($4) or name = 'recovery_min_apply_delay' and not pg_is_in_recovery() then null
 		when name ~ '^(recovery|primary|promote)_' then name || ' must be left at its default, or this server could not take over'
 		end), (select min(format('PostgreSQL cannot reload line %s of %s: %s', sourceline, sourcefile, error)) from pg_file_settings
 			where error !~ 'could not be applied|cannot be changed'), '')
 		from pg_settings where source in ('default', 'environment variable', 'configuration file', 'command line', 'override')`,
-		synchronous, members, []string{"synchronous_standby_names", "primary_conninfo", "restore_command", "wal_retrieve_retry_interval"},
-		[]string{"primary_conninfo", "recovery_end_command", "recovery_init_sync_method", "recovery_prefetch", "recovery_target_action", "recovery_target_inclusive"},
+		synchronous, members, []string{"synchronous_standby_names", "primary_conninfo", "primary_slot_name", "restore_command", "wal_retrieve_retry_interval"},
+		[]string{"primary_conninfo", "primary_slot_name", "recovery_end_command", "recovery_init_sync_method", "recovery_prefetch", "recovery_target_action", "recovery_target_inclusive"},
 	).Scan(&text)
 	if err != nil {
 		return nil, err

@@ -221,7 +221,7 @@ func TestAcceptanceTwoReignsOnOneTimelineAreToldApart(t *testing.T) {
 
 func TestAcceptanceAStandbyWhoseWALIsGoneOrThatIsEmptyIsCopied(t *testing.T) {
 	a, b, c := trio(t, "wal_keep_size = 0")
-	b.position(true)
+	a.strand(b)
 	for range 3 {
 		a.exec("insert into t values (1)", "select pg_switch_wal()")
 		a.position(false) // It waits until c is in the new file. The checkpoint would otherwise strand c too, and nobody would confirm.
@@ -259,6 +259,7 @@ func TestAcceptanceAStandbyThatMissesTwoFailoversUnderAnArchiveIsNotStranded(t *
 func TestAcceptanceAStandbyThatIsSealedJustAsItStartsStopsReceiving(t *testing.T) {
 	a, b, _ := trio(t)
 	b.run("mv", "data/postmaster.pid", ".")
+	b.server.lastSeen.Store(0)
 	b.check(b.server.beginSeal())
 	b.run("mv", "postmaster.pid", "data")
 	b.check(b.server.awaitSeal(b.ctx, nil))
@@ -340,8 +341,10 @@ func TestAcceptanceTheQuorumIsKeptInStep(t *testing.T) {
 
 	a.exec("alter system set synchronous_standby_names = ''", "select pg_reload_conf()")
 	a.await("current_setting('synchronous_standby_names') = ''")
-	b.position(true)
-	a.check(a.Check(a.ctx))
+	a.cutOff(b)
+	if err := a.Check(a.ctx); !errors.Is(err, database.ErrAlone) {
+		t.Errorf("the check of a primary that has waited for nobody gave %v", err)
+	}
 	conn = a.connect()
 	go func() { written <- second(conn.Exec(a.ctx, "insert into t values (3)")) }()
 	a.await("exists (select from pg_stat_activity where wait_event = 'SyncRep')")

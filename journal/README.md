@@ -102,6 +102,7 @@ Older entries use older names: *desk* is now the dispatcher, *office* the leader
 |---|---|---|---|
 | [hold](databases/hold.md) | a watchdog beside each database | in part; see two-primaries-under-hold |  |
 | [postgres](databases/postgres.md) | the example seals by a reload, rejoins by a history of tokens, and keeps strangers out by a charter | replaced by postgres-driver | restarts and clones, `ad15999` |
+| [postgres-files](databases/postgres-files.md) | PostgreSQL's token and offset are read from its files, and recovery itself confirms a seal | stands | a row and wait events, `699a9561` |
 | [postgres-driver](databases/postgres-driver.md) | PostgreSQL always starts as a standby, confirms nothing before the quorum has the token, and signs its timelines | stands | `examples/postgres`, `1a45d445` |
 | [redis](databases/redis.md) | marks in a function library order Redis's replicas after a restart, and standbys log in by the token | stands |  |
 | [one-contract](databases/one-contract.md) | a driver observes on the connection that acts, and one pure function judges | stands |  |

@@ -9,6 +9,9 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 |---|---|---|
 | [redis-standby-confirms-from-memory](redis-standby-confirms-from-memory.md) | just after a full copy, a standby confirms writes that a restart does not load | open |
 | [redis-retry-confirms-a-lost-write](redis-retry-confirms-a-lost-write.md) | from Redis 7.2, WAIT confirms a repeated write that changed nothing | open |
+| [pg-quorum-is-undercut](pg-quorum-is-undercut.md) | a PostgreSQL session can be confirmed with no standby | open for a session that asks for it |
+| [pg-cancelled-commit](pg-cancelled-commit.md) | a retry confirmed a commit whose wait for a standby was cancelled | open under the driver |
+| [pg-overridden-quorum](pg-overridden-quorum.md) | `alter system` let a primary commit alone for a second or two | narrowed to one check |
 | [redis-acl-load](redis-acl-load.md) | ACL LOAD locked the standbys out, and let a stranger confirm writes | narrowed to one check |
 | [leader-stays-behind](leader-stays-behind.md) | a slow leader never finished a zone's failover | four causes fixed; a zone's return can still swamp a starved leader |
 | [burst-takes-several-turns](burst-takes-several-turns.md) | a burst of calls is no longer taken in one turn | fixed for renewals |
@@ -34,7 +37,6 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [restart-beside-a-sick-leader](restart-beside-a-sick-leader.md) | a healthy majority that had restarted waited for a sick leader for ever | partly fixed |
 | [patience-outlasts-its-cause](patience-outlasts-its-cause.md) | limits that had doubled in an outage stayed doubled for minutes | partly fixed |
 | [old-pauses-keep-a-leader](old-pauses-keep-a-leader.md) | a follower's past pauses keep a failed leader in office | partly fixed |
-| [pg-locked-catalog](pg-locked-catalog.md) | no PostgreSQL standby gives a position if the dead primary had a catalog locked | open |
 | [unconfirmed-without-an-id](unconfirmed-without-an-id.md) | on very slow disks a write with no request id may never be confirmed | partly fixed |
 | [squeezes-lose-leases](squeezes-lose-leases.md) | servers with the CPU for six heartbeats a ttl still lose leases | partly fixed |
 | [calm-returns-late](calm-returns-late.md) | after a deep squeeze, calm can return a second late | open |
@@ -73,6 +75,17 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [widened-certificate-is-not-used](widened-certificate-is-not-used.md) | a node's old sessions were refused its new shards, and could end it | fixed |
 | [redis-standbys-cannot-log-in](redis-standbys-cannot-log-in.md) | under TLS or dual channels, no Redis standby ever followed | fixed |
 | [force-comes-from-a-setting](force-comes-from-a-setting.md) | a setting that was meant for a ban forced a retirement | fixed |
+| [pg-dump-rolls-back-the-epoch](pg-dump-rolls-back-the-epoch.md) | a restored dump gave a lagging standby the highest epoch | fixed |
+| [pg-url-of-another-machine](pg-url-of-another-machine.md) | one machine answered for the quorum with the position of another | fixed |
+| [pg-fork-wins](pg-fork-wins.md) | a replica that had been promoted by hand, reset or forked was believed | fixed |
+| [pg-unlogged-tables-are-emptied](pg-unlogged-tables-are-emptied.md) | the first start under `hold` emptied unlogged tables | fixed |
+| [pg-rebuild-hits-another-shard](pg-rebuild-hits-another-shard.md) | one shard's rebuild replaced another's data | fixed |
+| [pg-healthy-standby-cannot-lead](pg-healthy-standby-cannot-lead.md) | a PostgreSQL shard was healthy, and its failover never ended | fixed |
+| [pg-database-never-comes-back](pg-database-never-comes-back.md) | a PostgreSQL replica stayed down, or was never rebuilt | fixed |
+| [pg-old-slot-fills-the-disk](pg-old-slot-fills-the-disk.md) | a former primary's slots kept WAL for ever | fixed |
+| [pg-replaced-machine-still-confirms](pg-replaced-machine-still-confirms.md) | a replaced machine, or a copy, confirmed commits in a member's name | fixed |
+| [unmounted-volume-is-blank](unmounted-volume-is-blank.md) | a PostgreSQL whose volume was not mounted answered as an empty replica | fixed |
+| [pg-locked-catalog](pg-locked-catalog.md) | no PostgreSQL standby gives a position if the dead primary had a catalog locked | fixed |
 | [joint-stop-leaves-it-unled](joint-stop-leaves-it-unled.md) | a shard waited for a database that had been stopped together with its hold | fixed |
 | [standby-is-presumed-sound](standby-is-presumed-sound.md) | a standby that had never followed counted as sound after each change of holder or restart | fixed |
 | [reload-verifies-nothing](reload-verifies-nothing.md) | one wrong line stopped its shard at once, or every shard at the next start | fixed |
@@ -362,7 +375,6 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [image-keeps-its-id](image-keeps-its-id.md) | an image of a running server, started on another machine, kept its id | fixed |
 | [pg-old-copy](pg-old-copy.md) | a standby that was put back from a copy lost acknowledged rows | fixed |
 | [rolling-restart-keeps-a-lease](rolling-restart-keeps-a-lease.md) | a quick run of leaders keeps a dead node's lease | fixed |
-| [pg-cancelled-commit](pg-cancelled-commit.md) | a retry confirmed a commit whose wait for a standby was cancelled | fixed |
 | [pg-frozen-postmaster](pg-frozen-postmaster.md) | the open sessions of a frozen primary read stale rows | fixed |
 | [pg-former-primary](pg-former-primary.md) | a former primary answered beside its successor | fixed |
 | [pg-unstamped-copy](pg-unstamped-copy.md) | a copy that had the last stamp passed for the data | fixed |
@@ -383,7 +395,6 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [held-open-on-slow-disks](held-open-on-slow-disks.md) | on slow disks a call was neither answered nor refused within 2 s | fixed |
 | [relay-through-a-bad-server](relay-through-a-bad-server.md) | nodes went on sending their reads and writes by way of a starved or lossy server | fixed |
 | [overload-elects](overload-elects.md) | a leader that was merely busy was deposed | fixed |
-| [pg-overridden-quorum](pg-overridden-quorum.md) | `alter system` let a primary commit alone for a second or two | fixed |
 | [promoter-gone](promoter-gone.md) | a promotion outlived its promoter and its lease | fixed |
 | [slow-list-deposes](slow-list-deposes.md) | one list that passes over many deleted keys holds up other reads, and deposes the leader | fixed |
 | [two-majorities](two-majorities.md) | two of five elected a leader by a configuration that had ended | fixed |

@@ -1,6 +1,6 @@
 # pg-cancelled-commit: a retry confirmed a commit whose wait for a standby was cancelled
 
-**Fixed.** The backend is held, in a system call that it makes before it shows the row, until a standby has the commit.
+**Open under the driver; see the end.** In the example: The backend is held, in a system call that it makes before it shows the row, until a standby has the commit.
 
 **How it showed.** Found by a tester who had not written the code. A primary is cut off from its standbys, and a driver's timeout cancels an `insert … on conflict do nothing` that is waiting. The application takes the warning for an unknown outcome,
 and sends the statement again. That finds the row, writes nothing, and so succeeds at once. The primary is lost, and the row with it. `pg_terminate_backend` and a `pg_ctl stop` by hand ended the wait too.
@@ -37,3 +37,18 @@ And another version's memory cannot be read, so its commits were let go. `init` 
 **The cost.** A cancel does not end a commit's wait. A primary with waiting commits and no standby is killed when its time to shut down is up. There is one more process, for which every line of the log waits,
 and whose death is the server's. `log_destination` and `log_min_messages` are fixed, so no session can ask for debugging messages in the log. It needs Linux 5.5, no other seccomp listener above it, a `kernel.yama.ptrace_scope` of 0 or 1, and PostgreSQL 15.
 On a crowded machine [no cost to a failover could be seen](../proof/each-search.md#postgresql).
+
+## Under the driver
+
+The example's cure intercepted system calls, and went with it. We tried what PostgreSQL offers, in `TestAcceptanceNoRetryIsConfirmedByACancelledCommit`, which is expected to fail.
+
+| attempt | outcome |
+|---|---|
+| `synchronous_commit = remote_apply`, and `exit_on_error` | The row is shown. A cancelled wait raises a warning, and no setting makes that an error. |
+| A commit in two phases | It works, since nothing is shown before a standby has the prepared rows. But only the application can choose it. |
+| A deferred trigger that waits for a standby | By reading, it runs before the commit's record exists. |
+| Revoking `pg_cancel_backend` | By reading, a driver's own cancel request needs no privilege. |
+
+The commit's record is flushed before the wait, the wait returns at a cancel, and the transaction is then marked visible, with no hook in between. So only code inside the server or between it and its clients can stop the retry.
+
+It is narrowed in two ways. [A demotion](pg-demotion-confirms.md) no longer causes it. And a model tester found that a server-wide `client_min_messages = error` hid the warning, so the check sets that to `warning`.

@@ -21,3 +21,7 @@ On 216,568 real records, with every kind of index and of compression, it accepte
 `TestALastRecordWhoseLengthIsDamagedIsToldFromATornOne` and `TestATornRecordIsToldByTheLengthsOfItsParts` fail without the last.
 
 **The cost.** Each seal reads a mebibyte more.
+
+## Under the driver
+
+A model tester found it again in 699a9561, with a standby that had not restarted. In a vacancy the driver reads again what has not been replayed, and gives no position if that ends short of what was received, other than within a record at the end of a page. To give the rest as unsure would not do, since a replica's own vote counts for it. Damage that a restart finds counts as a lost disk. The test is `TestAcceptanceAStandbyWithDamagedWALThatItHasConfirmedGivesNoPosition`.

@@ -20,3 +20,7 @@ The gate covered the start of a reign, and nothing covered its end.
 **The tests.** `TestAcceptancePostgresConfirmsNoWaitingCommitAsItsReignEnds` has each such end. Each is a race, and without the fix one of them was lost in each of three runs. `TestAMonitorHookOutlivesTheDemotion` always fails without it.
 
 **The cost.** A demotion lists the processes once more. A primary that the fuse ends has no last checkpoint. Under an older `tenure` each demotion would be such an end, so upgrade that first.
+
+## Under the driver
+
+The driver stops every session until the postmaster has told them all to end, and stops them all before it kills any. `TestAcceptanceADemotionConfirmsNoRetry` has 30 waiting commits with a retry behind each. A postmaster that somebody else kills or stops still ends the waits one by one, which is [pg-cancelled-commit](pg-cancelled-commit.md).

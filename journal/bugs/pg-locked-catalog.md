@@ -1,6 +1,6 @@
 # pg-locked-catalog: no PostgreSQL standby gives a position if the dead primary had the token's table or a catalog locked
 
-**Open.** Found by putting [the driver](../databases/postgres-driver.md) through the example's story [pg-sealing-needs-sql](pg-sealing-needs-sql.md).
+**Fixed; see the end.** Found by putting [the driver](../databases/postgres-driver.md) through the example's story [pg-sealing-needs-sql](pg-sealing-needs-sql.md).
 
 **How it shows.** The primary dies in the middle of a `VACUUM FULL` or `REINDEX` of `tenure.epoch`, of a catalog of its database, or of a shared catalog. The shard waits, though both standbys are well.
 
@@ -12,3 +12,7 @@
 `tenure lease move SHARD NODE --accept-loss`. That way out has not been tried.
 
 **Test.** `TestAcceptanceAStandbyIsReadThoughTheDeadPrimaryHadALock` in `internal/database/postgres`.
+
+## Under the driver
+
+The position and the token are read from [the files](../databases/postgres-files.md). A standby that has replayed all, and cannot answer for a second, is promoted without a session. `TestAcceptanceAShardFailsOverThoughTheDeadPrimaryHadACatalogLocked` shows it.

@@ -1,6 +1,6 @@
 # pg-overridden-quorum: `alter system` let a primary commit alone for a second or two
 
-**Fixed.** `synchronous_standby_names` is on the server's command line, which outranks every file. Our own pages had admitted some or all of it, and a reviewer of `e249da6` named it as a broken promise.
+**Open in part under the driver; see the end.** In the example: `synchronous_standby_names` is on the server's command line, which outranks every file. Our own pages had admitted some or all of it, and a reviewer of `e249da6` named it as a broken promise.
 
 **How it showed.** A superuser ran `alter system set synchronous_standby_names = ''` and reloaded. Until the check hook deposed the primary, commits waited for no standby, and were lost if another node was promoted without them.
 
@@ -23,3 +23,9 @@ The one restart within a reign, which [lowers a limit](pg-lower-setting.md), kee
 
 **The cost.** `pg_stat_replication` no longer shows the token; `show tenure.token` does. A node of `e249da6` follows under the token, which an upgraded primary does not count, so upgrade the standbys first.
 A session can still opt out with `synchronous_commit`, as it always could.
+
+## Under the driver
+
+A model tester found it again in 699a9561: `ALTER SYSTEM RESET ALL` on a primary that was cut off lost five rows. The driver does not own the command line, so it ends `postgresql.conf` with a line that names nobody. A reset then makes commits wait until the next check. `TestAcceptanceResettingAllSettingsLiftsNoQuorum` shows that. If that file cannot be written, the log gives the line.
+
+An explicit `ALTER SYSTEM SET` outranks every file, and takes effect before anybody can look. The next check puts the setting back, and the primary leads on only if a standby then has all of its WAL. Otherwise the shard waits for its last position. `TestAcceptanceNoSettingLetsAPrimaryConfirmAlone` is expected to fail for that half second.

@@ -61,12 +61,13 @@ func TestAcceptanceResettingAllSettingsLiftsNoQuorum(t *testing.T) {
 	if a.confirmsAlone() {
 		t.Error("a commit was confirmed with no standby")
 	}
-	a.exec("alter system set fsync = off", "select pg_reload_conf()")
+	a.exec("alter system set fsync = off", "alter system set client_min_messages = error", "select pg_reload_conf()")
 	a.run("rm", "data/standby.signal")
 	b.check(b.follow(a))
 	a.retry(func() error {
 		a.check(a.Check(a.ctx))
-		return a.pool.QueryRow(a.ctx, "select where current_setting('fsync')::bool and current_setting('synchronous_standby_names') ~ 'ANY'").Scan()
+		return a.pool.QueryRow(a.ctx, `select where current_setting('fsync')::bool and current_setting('synchronous_standby_names') ~ 'ANY'
+			and current_setting('client_min_messages') = 'warning'`).Scan()
 	})
 	if a.exec("insert into t values (1)"); !a.server.has("standby.signal") {
 		t.Error("the primary would start again as one")
@@ -210,7 +211,7 @@ func TestAcceptanceSettingsThatWouldStopAFailoverAreNamedOrOvercome(t *testing.T
 	c.promote(2, a) // The delay holds up neither its reading nor its promotion.
 	c.awaitRows("1")
 	a.retry(func() error {
-		return errors.Join(a.follow(c), a.pool.QueryRow(a.ctx, "select where not exists (select from pg_replication_slots)").Scan())
+		return errors.Join(a.follow(c), a.pool.QueryRow(a.ctx, "select where not exists (select from pg_replication_slots where slot_name = 'reader')").Scan())
 	})
 	c.exec("alter system reset recovery_min_apply_delay")
 	c.demote()

@@ -207,8 +207,13 @@ func (d *driver) restore(ctx context.Context) error {
 	}
 	var names string
 	var weak []string
+	var quiet bool
 	err = d.pool.QueryRow(ctx, `select current_setting('synchronous_standby_names'), array(select name from pg_settings where source = 'configuration file'
-		and (name = 'fsync' or name = 'synchronous_commit' and $1) and setting not in ('on', 'remote_apply'))`, wanted != "").Scan(&names, &weak)
+		and (name = 'fsync' or name = 'synchronous_commit' and $1) and setting not in ('on', 'remote_apply')),
+		$1 and exists (select from pg_settings where name = 'client_min_messages' and setting = 'error' and source = 'configuration file')`, wanted != "").Scan(&names, &weak, &quiet)
+	if quiet { // A warning is all that tells a client that its commit's wait was cancelled.
+		err = d.server.configure(settings{"client_min_messages": "warning"})
+	}
 	if err != nil {
 		return err
 	}

@@ -76,6 +76,7 @@ Older entries use older names: *desk* is now the dispatcher, *office* the leader
 | [failsafe](leases/failsafe.md) | a holder leads on through an outage by its standbys' promises, until one has retracted | stands |  |
 | [two-clocks](leases/two-clocks.md) | a holder counts by the faster of the steered and the raw clock, and a server by the slower | stands |  |
 | [peers](leases/peers.md) | promises go over one kept connection to each sponsor, and a berth is a digest of its file and its place | stands |  |
+| [what-the-record-is-not-told](leases/what-the-record-is-not-told.md) | a shard waits for what its record has not been told, and candidacies declare their quorum | stands |  |
 | [epochs-and-quorums](leases/epochs-and-quorums.md) | a replica tells its history by the last token in its data, and a quorum makes a failover lossless | stands | floors and doubts, `f716d47a` |
 | [choosing](leases/choosing.md) | the leader waits for candidates that are coming back, gives each its tries, and probes holders for a `max_lag` | stands |  |
 | [kept-candidacies](leases/kept-candidacies.md) | a node that restarts confirms its candidacies by a digest | stands |  |

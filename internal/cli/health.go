@@ -44,7 +44,7 @@ func (c *health) Run(ctx context.Context, p *program, o *operator.Operator) erro
 	v := verdict{Health: healthy}
 	status, err := examine(ctx, p, o)
 	if err == nil && c.OnlyServers {
-		status.Unled, status.Risks, status.Failsafe = 0, nil, nil
+		status.Unled, status.Risks, status.Failsafe = 0, &pb.Risks{}, nil
 	}
 	if err != nil {
 		v = verdict{Health: unavailable, Problems: []string{explain(err)}}

@@ -16,7 +16,7 @@ import (
 
 type leaseQuorum struct {
 	Shard  string   `arg:"" optional:"" help:"Leave it out with --prefix."`
-	Nodes  []string `arg:"" optional:"" name:"node" sep:"none" help:"The members (default: each shard's present candidates)."`
+	Nodes  []string `arg:"" optional:"" name:"node" sep:"none" help:"The members (default: each shard's candidates, even if they are stopped)."`
 	Prefix *string  `env:"-" help:"In place of a shard: all whose names begin with this. An empty one is for all shards."`
 	Copies uint32   `env:"-" placeholder:"K" help:"How many members have each write before it is confirmed. The holder's own copy counts."`
 	Remove bool     `env:"-" help:"Remove the quorum instead."`
@@ -101,13 +101,15 @@ func (c *leaseQuorum) wanted(ctx context.Context, o *operator.Operator, shard st
 		for _, candidate := range lease.Candidates {
 			quorum.Members = append(quorum.Members, candidate.Node)
 		}
+		quorum.Members = append(quorum.Members, lease.Stopped...) // Their databases may be confirming writes.
+		slices.Sort(quorum.Members)
 	}
 	return &pb.QuorumRequest_Shard{Shard: shard, Quorum: quorum}, nil
 }
 
 func (c *leaseQuorum) setMany(ctx context.Context, p *program, o *operator.Operator) error {
 	var done quorumsSet
-	progress := narrator{program: p}
+	progress, listed := narrator{program: p}, map[string]bool{}
 	err := eachPage(leasePages(ctx, o, *c.Prefix), func(page *pb.ListLeasesResponse) error {
 		if done.Shards > 0 {
 			progress.update("asking holders", ": "+count(done.Shards, "shard")+" done")
@@ -116,6 +118,7 @@ func (c *leaseQuorum) setMany(ctx context.Context, p *program, o *operator.Opera
 		var asking errgroup.Group
 		asking.SetLimit(callsAtOnce)
 		for i, lease := range page.Leases {
+			listed[lease.Shard] = true
 			asking.Go(func() (err error) {
 				shards[i], err = c.wanted(ctx, o, lease.Shard)
 				return err
@@ -129,6 +132,9 @@ func (c *leaseQuorum) setMany(ctx context.Context, p *program, o *operator.Opera
 		}
 		return err
 	})
+	if err == nil && !c.Remove {
+		err = done.leaveStopped(ctx, p, o, *c.Prefix, listed)
+	}
 	switch {
 	case err != nil && done.Shards == 0:
 		return err
@@ -146,6 +152,17 @@ func (c *leaseQuorum) setMany(ctx context.Context, p *program, o *operator.Opera
 	}
 	return errors.Join(p.print(done, leftTable(done.Left), summary),
 		fmt.Errorf("it left %s alone; mend what is named, and run the same command again", count(len(done.Left), "shard")))
+}
+
+// leaveStopped names the shards whose nodes are all stopped, which the list leaves out.
+func (done *quorumsSet) leaveStopped(ctx context.Context, p *program, o *operator.Operator, prefix string, listed map[string]bool) error {
+	unled, err := findLeases(ctx, p, o, &pb.FindLeasesRequest{Prefix: prefix, Unled: true})
+	for _, l := range unled {
+		if !listed[l.Shard] {
+			done.Left = append(done.Left, shardLeft{l.Shard, l.WhyUnled})
+		}
+	}
+	return err
 }
 
 // set halves a request that is refused for some shard's sake, so that one which is vacant, or lacks a member, holds up no other.

@@ -7,6 +7,9 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 
 | bug | what went wrong | now |
 |---|---|---|
+| [max-lag-is-no-bound](max-lag-is-no-bound.md) | a holder that is cut off writes beyond its bound | open |
+| [positions-can-mislead](positions-can-mislead.md) | a position can be of another history | narrowed |
+| [restore-forgets-later-safeguards](restore-forgets-later-safeguards.md) | a restore forgets a quorum or the failsafe that came after the backup | narrowed |
 | [redis-standby-confirms-from-memory](redis-standby-confirms-from-memory.md) | just after a full copy, a standby confirms writes that a restart does not load | open |
 | [redis-retry-confirms-a-lost-write](redis-retry-confirms-a-lost-write.md) | from Redis 7.2, WAIT confirms a repeated write that changed nothing | open |
 | [pg-quorum-is-undercut](pg-quorum-is-undercut.md) | a PostgreSQL session can be confirmed with no standby | open for a session that asks for it |
@@ -74,6 +77,33 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [clocks-over-one-percent](clocks-over-one-percent.md) | a time daemon's slew could make two holders | fixed |
 | [widened-certificate-is-not-used](widened-certificate-is-not-used.md) | a node's old sessions were refused its new shards, and could end it | fixed |
 | [redis-standbys-cannot-log-in](redis-standbys-cannot-log-in.md) | under TLS or dual channels, no Redis standby ever followed | fixed |
+| [unset-quorum-loses-writes](unset-quorum-loses-writes.md) | a shard that was added with a member off had no quorum in the cluster | fixed |
+| [first-choice-has-no-quorum](first-choice-has-no-quorum.md) | a laggard won the first choice, or the first after a restore | fixed |
+| [empty-standby-wipes-the-primary](empty-standby-wipes-the-primary.md) | with no quorum, an empty standby won and the primary copied it | fixed |
+| [former-primary-boots-first](former-primary-boots-first.md) | with no quorum, a former primary led and its successor's reign was erased | fixed |
+| [misspelt-shard-leads-beside-its-primary](misspelt-shard-leads-beside-its-primary.md) | one typing mistake made two primaries | fixed |
+| [final-position-is-passed](final-position-is-passed.md) | a final position counted though a replica had more of that epoch | fixed |
+| [max-lag-is-believed-unmeasured](max-lag-is-believed-unmeasured.md) | a standby far behind won, because the reports had stopped unnoticed | fixed |
+| [move-under-max-lag-loses-writes](move-under-max-lag-loses-writes.md) | a move lost writes if the demotion was slow | fixed |
+| [move-after-a-bounded-loss-unleads-the-shard](move-after-a-bounded-loss-unleads-the-shard.md) | a handover waited for a dead reign's number | fixed |
+| [crash-loosens-max-lag](crash-loosens-max-lag.md) | the strictest bound ended with the node that had asked for it | fixed |
+| [withdrawal-drops-the-final-position](withdrawal-drops-the-final-position.md) | a final position went with the last candidacy | fixed |
+| [quorum-omits-a-stopped-replica](quorum-omits-a-stopped-replica.md) | `lease quorum` left out a replica, or a whole shard, that was stopped | fixed |
+| [removed-quorum-cannot-return](removed-quorum-cannot-return.md) | an operator removed a quorum that `hold` would not set again | fixed |
+| [first-node-wins-after-a-restore](first-node-wins-after-a-restore.md) | a restored shard went to whichever node stood first | fixed |
+| [accepted-loss-promotes-a-laggard](accepted-loss-promotes-a-laggard.md) | after `cluster accept-loss` an unbarred laggard won, or a fork | fixed |
+| [lapsed-lease-resumes-beside-a-bar](lapsed-lease-resumes-beside-a-bar.md) | an old primary led again beside its successor, after lost history had shown | fixed |
+| [upgrade-forgets-forks](upgrade-forgets-forks.md) | what kept a fork out of an older version became no mark | fixed |
+| [no-way-out-before-the-upgrade](no-way-out-before-the-upgrade.md) | until `cluster upgrade`, no command gave a waiting shard a holder | fixed |
+| [quorum-takes-a-stale-token](quorum-takes-a-stale-token.md) | a deposed holder's call for a quorum succeeded | fixed |
+| [reused-id-passes-for-the-last-holder](reused-id-passes-for-the-last-holder.md) | a new node inherited a forgotten holder's right to a forbidden zone | fixed |
+| [late-accepted-loss-deposes-the-primary](late-accepted-loss-deposes-the-primary.md) | a delayed `move --accept-loss` gave up a later holder's writes | fixed |
+| [revoked-holder-is-passed-over](revoked-holder-is-passed-over.md) | a revoked primary that was slow to answer lost its writes | fixed |
+| [restarted-member-never-counts](restarted-member-never-counts.md) | a restarted member never counted again | fixed |
+| [json-standby-is-told-to-stop-receiving](json-standby-is-told-to-stop-receiving.md) | a JSON standby never reached a final position | fixed |
+| [can-stop-ignores-marks](can-stop-ignores-marks.md) | `can-stop` approved a holder whose only standby was marked | fixed |
+| [stopped-shards-are-healthy](stopped-shards-are-healthy.md) | with every node stopped, nothing reported an unled shard | fixed |
+| [health-forgets-risks](health-forgets-risks.md) | `health --strict` passed while a new leader had yet to count | fixed |
 | [force-comes-from-a-setting](force-comes-from-a-setting.md) | a setting that was meant for a ban forced a retirement | fixed |
 | [pg-dump-rolls-back-the-epoch](pg-dump-rolls-back-the-epoch.md) | a restored dump gave a lagging standby the highest epoch | fixed |
 | [pg-url-of-another-machine](pg-url-of-another-machine.md) | one machine answered for the quorum with the position of another | fixed |

@@ -163,7 +163,7 @@ func TestAcceptingALossFailsForAShardThatHasNoReplicaLeft(t *testing.T) {
 func TestTheHigherEpochWinsWithTheWordOfAnUnfitMember(t *testing.T) {
 	c := newCluster(t).steady().founded()
 	a, b, d, _ := c.threeUnderAQuorum()
-	d.reaches("orders", client.Position{Offset: 900}) // It is a fork from before the first grant.
+	d.reaches("orders", client.Position{Epoch: 1, Offset: 900}) // It is a fork of an earlier epoch.
 	check(t, d.Stand(within(t, patience), client.Candidacy{Shard: "orders", Unfit: true}))
 	c.dies(a)
 	b.comesToLead(t, "orders")
@@ -238,7 +238,7 @@ func TestAHolderChangesItsQuorumsFromManyGoroutines(t *testing.T) {
 	}
 	check(t, lease.SetQuorum(within(t, patience), client.Quorum{}))
 	equal(t, c.lease("s/1").Quorum == nil, true)
-	for _, wrong := range []client.Quorum{{Copies: 1}, {Members: []string{"a"}}, {Members: []string{"a"}, Copies: -1}, {Members: []string{"stranger"}, Copies: 1}} {
+	for _, wrong := range []client.Quorum{{Copies: 1}, {Members: []string{"a"}}, {Members: []string{"a"}, Copies: -1}, {Members: []string{"a", "a"}, Copies: 1}} {
 		if err := lease.SetQuorum(within(t, patience), wrong); !errors.Is(err, client.ErrInvalid) {
 			t.Errorf("%v: %v", wrong, err)
 		}

@@ -11,11 +11,12 @@ import (
 
 // These functions are the only ones of today's core that hand a command over to former rules.
 var seams = []string{
-	"candidacy.KeepAll",
+	"candidacy.KeepAll", "candidacy.change",
 	"keyspace.Write",
 	"lineage.after",
-	"orders.NoteDone",
-	"records.editRecord",
+	"orders.Move", "orders.NoteDone",
+	"placement.awaitsReading", "placement.choiceFor", "placement.countMiss",
+	"records.DoubtRecords", "records.Outlast", "records.RecordEnd", "records.editRecord", "records.takeReport",
 	"registry.Apply", "registry.NewTable", "registry.grant",
 	"state.ban",
 }
@@ -83,7 +84,7 @@ func TestTodaysCoreReachesFormerRulesOnlyThroughTheListedSeams(t *testing.T) {
 	for _, pkg := range packagesUnder(t, core) {
 		positions := token.NewFileSet()
 		var today []ast.Decl
-		entrances := []string{"UnderFormerRules", "IsFormer"}
+		entrances := []string{"UnderFormerRules", "IsFormer", "KeepsThinRecords"}
 		for _, file := range parse(t, positions, pkg) {
 			if isFormer(positions.Position(file.Pos()).Filename) {
 				entrances = append(entrances, entrancesOf(file)...)

@@ -96,6 +96,8 @@ type Lease struct {
 	Candidates []*Lease_Candidate `protobuf:"bytes,8,rep,name=candidates,proto3" json:"candidates,omitempty"`
 	// Why nobody leads the shard, in words that may change. Empty if it is led.
 	WhyUnled string `protobuf:"bytes,9,opt,name=why_unled,json=whyUnled,proto3" json:"why_unled,omitempty"`
+	// The nodes that stood for it until they stopped or restarted, and may be about to stand again.
+	Stopped []string `protobuf:"bytes,16,rep,name=stopped,proto3" json:"stopped,omitempty"`
 	// The bound that its candidates have asked for, and the known position, which the next holder must reach or be that near to.
 	MaxLag        *uint64 `protobuf:"varint,10,opt,name=max_lag,json=maxLag,proto3,oneof" json:"max_lag,omitempty"`
 	KnownPosition uint64  `protobuf:"varint,11,opt,name=known_position,json=knownPosition,proto3" json:"known_position,omitempty"`
@@ -215,6 +217,13 @@ func (x *Lease) GetWhyUnled() string {
 		return x.WhyUnled
 	}
 	return ""
+}
+
+func (x *Lease) GetStopped() []string {
+	if x != nil {
+		return x.Stopped
+	}
+	return nil
 }
 
 func (x *Lease) GetMaxLag() uint64 {
@@ -2069,7 +2078,7 @@ var File_tenure_v1_lease_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x15tenure/v1/lease.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\x1a\x18tenure/v1/failsafe.proto\x1a\x15tenure/v1/fleet.proto\x1a\x1atenure/v1/succession.proto\"\xb7\t\n" +
+	"\x15tenure/v1/lease.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\x1a\x18tenure/v1/failsafe.proto\x1a\x15tenure/v1/fleet.proto\x1a\x1atenure/v1/succession.proto\"\xd1\t\n" +
 	"\x05Lease\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
@@ -2081,7 +2090,8 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\n" +
 	"candidates\x18\b \x03(\v2\x1a.tenure.v1.Lease.CandidateR\n" +
 	"candidates\x12\x1b\n" +
-	"\twhy_unled\x18\t \x01(\tR\bwhyUnled\x12\x1c\n" +
+	"\twhy_unled\x18\t \x01(\tR\bwhyUnled\x12\x18\n" +
+	"\astopped\x18\x10 \x03(\tR\astopped\x12\x1c\n" +
 	"\amax_lag\x18\n" +
 	" \x01(\x04H\x00R\x06maxLag\x88\x01\x01\x12%\n" +
 	"\x0eknown_position\x18\v \x01(\x04R\rknownPosition\x12\x1f\n" +

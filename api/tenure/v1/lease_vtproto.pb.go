@@ -258,6 +258,17 @@ func (m *Lease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if len(m.Stopped) > 0 {
+		for iNdEx := len(m.Stopped) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Stopped[iNdEx])
+			copy(dAtA[i:], m.Stopped[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Stopped[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if len(m.WhyDegraded) > 0 {
 		i -= len(m.WhyDegraded)
 		copy(dAtA[i:], m.WhyDegraded)
@@ -1955,6 +1966,12 @@ func (m *Lease) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.Stopped) > 0 {
+		for _, s := range m.Stopped {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	l = len(m.LastHolder)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3286,6 +3303,38 @@ func (m *Lease) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.WhyDegraded = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stopped", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Stopped = append(m.Stopped, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 170:
 			if wireType != 2 {

@@ -13,15 +13,17 @@ type pair struct {
 	node  lease.NodeID
 }
 
-// MaxLag returns the least bound that the shard's candidates ask for, or else the one under which it was last measured, or nil.
+// MaxLag returns the least bound that the shard's candidacies ask for, or else the one under which it was last measured, or nil.
+// A bound must not end with the death that it is for. So kept candidacies count, and so does the last holder's while the shard is vacant.
 func (t *Table) MaxLag(id lease.ShardID) *uint64 {
-	if asked := t.askedLag(id); asked != nil {
+	asked := t.askedLag(id)
+	if asked != nil && t.InUse(t.Shard(id)) {
 		return asked
 	}
-	if r := t.Gist(id); r.Bounded {
+	if r := t.Gist(id); r.Bounded && (asked == nil || r.MaxLag < *asked) {
 		return new(r.MaxLag)
 	}
-	return nil
+	return asked
 }
 
 // askedLag spares a fleet that has no bounds the cache miss of looking at the candidates.
@@ -29,7 +31,7 @@ func (t *Table) askedLag(id lease.ShardID) (least *uint64) {
 	if len(t.maxLags) == 0 {
 		return nil
 	}
-	for _, c := range t.Shard(id).Candidates {
+	for _, c := range t.Shard(id).Entries() {
 		if lag := t.maxLags[pair{id, c.Node}]; c.Bounded && (least == nil || lag < *least) {
 			least = &lag
 		}

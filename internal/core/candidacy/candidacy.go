@@ -113,7 +113,8 @@ func (t *Table) change(n *lease.Node, r *pb.StandRequest) *pb.Refusal {
 			id = t.AddShard(c.Shard)
 		}
 		s := t.Touch(t.use(id))
-		rejoins := s.Entry(n.ID) < 0 && t.InQuorum(id, n) // Its replica may have been deleted and made again.
+		// Its replica may have been deleted and made again, unless it has held the lease throughout.
+		rejoins := s.Entry(n.ID) < 0 && t.InQuorum(id, n) && (!s.HeldBy(n) || t.KeepsThinRecords())
 		if slot, asKept := t.enter(n, id, c); !asKept {
 			t.editPage(n, slot)
 		}
@@ -257,6 +258,9 @@ func (t *Table) dropLast(n *lease.Node) {
 	id := n.Slots()[slot]
 	s := t.Touch(id)
 	entries := s.Entries()
+	if len(entries) == 1 {
+		t.Outlast(id, n)
+	}
 	entries[s.Entry(n.ID)] = entries[len(entries)-1]
 	s.KeptCount--
 	n.KeptCount--

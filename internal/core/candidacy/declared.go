@@ -6,6 +6,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
+	"tenure/internal/core/succession"
 )
 
 // A shard's record has its quorum only from a holder. A candidacy may declare one too, for the choices that come before any holder
@@ -40,4 +41,36 @@ func (t *Table) declare(id lease.ShardID, n lease.NodeID, q *pb.Quorum) (changed
 	}
 	t.quorums[pair{id, n}] = next
 	return next != was
+}
+
+// DeclaredBy returns the quorum that a node declares for a shard, or the zero one.
+func (t *Table) DeclaredBy(id lease.ShardID, n lease.NodeID) succession.Quorum {
+	d := t.quorums[pair{id, n}]
+	if d == "" {
+		return succession.Quorum{}
+	}
+	q := d.describe(nil)
+	return succession.Quorum{Members: q.Members, Copies: int(q.Copies)}
+}
+
+// Declared returns the different quorums that a shard's candidacies declare, if its next choice must keep to them. That is so unless the
+// record has a quorum that a holder of this history has vouched for, or a holder may have led in this history that declares none.
+func (t *Table) Declared(id lease.ShardID) (all []succession.Quorum) {
+	if len(t.quorums) == 0 {
+		return nil
+	}
+	s, record := t.Shard(id), t.Gist(id)
+	ledHere := uint64(s.LastToken()) > t.FirstRevision()
+	switch {
+	case record.Quorum && record.ReadAt >= t.FirstRevision():
+		return nil
+	case !record.Quorum && ledHere && slices.ContainsFunc(s.Entries(), func(c lease.Candidate) bool { return !c.Declares }):
+		return nil
+	}
+	for _, c := range s.Entries() {
+		if q := t.DeclaredBy(id, c.Node); q.Set() && !slices.ContainsFunc(all, q.Equal) {
+			all = append(all, q)
+		}
+	}
+	return all
 }

@@ -4,9 +4,8 @@ import (
 	"tenure/internal/core/lease"
 )
 
-// A node that is proven dead, or is superseded, stands for nothing, just like one that has stopped in good order. But its shards were
-// meant to be led. So it is remembered which it was, and a shard that it leaves with nobody counts as unled, as it would beside a node
-// that had only fallen silent. Nothing is decided by that.
+// A node that is proven dead, or is superseded, stands for nothing, just like one that has stopped in good order. It is remembered
+// which it was, so that the former counts as a standby that is down. No choice is decided by that.
 
 // noteCutShort records that a node's incarnation is ending while it still stands for shards.
 func (t *Table) noteCutShort(n *lease.Node) {

@@ -42,6 +42,12 @@ func (t *Table) UnderFormerRules() bool { return IsFormer(t.rules) }
 // Had reports whether the rules that the table goes by had a difference. Only a former.go may ask.
 func (t *Table) Had(d Difference) bool { return d.HeldUnder(t.rules) }
 
+// KeepsThinRecords is the question that a seam to the rules of version 10 asks. Under those a record does not keep which reign was
+// the last, how many probes a holder has missed, that a final position was for planned work, or whom to wait for after an accepted loss.
+// It also goes with its shard's last candidacy, and never falls to a holder's last position. A holder that stands again
+// passes for one that has restarted, and a grant does not outdate a move that accepts a loss.
+func (t *Table) KeepsThinRecords() bool { return t.Had(ThinRecords) }
+
 // HasUndrained reports whether the shard has a fit candidate that is not drained.
 func (t *Table) HasUndrained(s *lease.Shard) bool {
 	return slices.ContainsFunc(s.Candidates, func(c lease.Candidate) bool { return !c.Unfit && !t.Node(c.Node).Drained })

@@ -51,6 +51,9 @@ const (
 	// Formats 5 to 9.
 	RecordsOfFormat9 Difference = wire.RulesOf10 // Positions were kept as in format9.go, and a vacant shard kept no token. (registry)
 	SimpleEmbargo    Difference = wire.RulesOf10 // A bar stopped every shard, a loss began no embargo, and etcd's locks stayed open. (embargo)
+
+	// Formats 5 to 10. A cluster goes by these until an operator upgrades it.
+	ThinRecords Difference = wire.RulesOf11 // See Table.KeepsThinRecords. (former, registry)
 )
 
 // HeldUnder reports whether a set of rules had the difference.

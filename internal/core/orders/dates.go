@@ -84,6 +84,9 @@ func (t *Table) EditOrders() *wire.Orders {
 	return edited
 }
 
+// Upgraded reports whether the cluster has been at a version that logged no marks.
+func (t *Table) Upgraded() bool { return t.orders.GetUpgraded() }
+
 func hashOfCall(c *pb.Call) uint64 {
 	hash := fnv.New64a()
 	hash.Write(wire.Encode(&pb.Call{Request: c.Request}))

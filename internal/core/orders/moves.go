@@ -9,7 +9,11 @@ import (
 func (t *Table) Move(r *pb.MoveRequest) *pb.Refusal {
 	id, n := t.ShardNamed(r.Shard), t.NodeNamed(r.Node)
 	s := t.Shard(id)
-	if moved, refusal := t.nameSuccessor(r, id, n, t.dateForMove(s)); !moved {
+	date := t.dateForMove(s)
+	if r.GetAcceptLoss() && !t.KeepsThinRecords() { // The operator has not accepted the loss of a later holder's writes.
+		date = max(date, uint64(s.Token))
+	}
+	if moved, refusal := t.nameSuccessor(r, id, n, date); !moved {
 		return refusal
 	}
 	if s.Successor != 0 {

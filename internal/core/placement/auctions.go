@@ -149,7 +149,9 @@ func (c *Chooser) newAuction(now mono.Instant, id lease.ShardID, ended lease.Tok
 	}
 	switch a.kind {
 	case succession.None:
-		a.kind = anyKind
+		if a.kind = anyKind; s.LastToken() == 0 {
+			a.ceiling = 0 // Any epoch is of another shard, cluster or history.
+		}
 	case succession.Ordered:
 		a.best.Epoch = 0
 	}

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -37,11 +38,13 @@ type vacancy struct {
 
 	room [3]bid // For the usual number of bids.
 
-	ended     lease.Token         // That of the last lease, if it ended in this term.
-	awaited   lease.NodeID        // Whom the obstacle is about.
-	verdict   *succession.Verdict // The rule's, if that is the obstacle.
-	decliners map[lease.NodeID]declineRun
-	lastBids  *[]bid // Those of the last canvass that led to no invitation. They are shown, and a forced successor is chosen from them.
+	ended       lease.Token         // That of the last lease, if it ended in this term.
+	awaited     lease.NodeID        // Whom the obstacle is about.
+	verdict     *succession.Verdict // The rule's, if that is the obstacle.
+	foreign     *foreign
+	concludedAt mono.Instant // When it first had all its answers.
+	decliners   map[lease.NodeID]declineRun
+	lastBids    *[]bid // Those of the last canvass that led to no invitation. They are shown, and a forced successor is chosen from them.
 	// The queue that it is in, if it has no bids. A wait there that ends before until is an old one.
 	in    *queue[wait]
 	until mono.Instant
@@ -324,7 +327,7 @@ func (c *Chooser) bidOf(now mono.Instant, v *vacancy, node lease.NodeID, first s
 // conclude takes a canvass in which nobody is left to answer. It ends with an invitation, with more questions, or with a wait for the next.
 func (c *Chooser) conclude(now mono.Instant, v *vacancy, s *lease.Shard) {
 	lingered := v.lingers && v.in == &c.resting
-	v.lingers = false
+	v.lingers, v.concludedAt = false, cmp.Or(v.concludedAt, now)
 	all := c.ballotOf(now, v, v.bids, nil)
 	verdict := all.Choose()
 	c.trouble(v.shard).giveATurn(now, all.offers)
@@ -359,7 +362,7 @@ func (c *Chooser) conclude(now mono.Instant, v *vacancy, s *lease.Shard) {
 
 // askTheRest asks the candidates that are not eligible, once it is known that replicas of the shard can lag.
 func (c *Chooser) askTheRest(now mono.Instant, v *vacancy, s *lease.Shard) {
-	if len(v.bids) == 0 || !c.canLag(v.shard) {
+	if len(v.bids) == 0 || !c.canLag(v.shard) && c.leaderState.Declared(v.shard) == nil {
 		return
 	}
 	for i := range s.Candidates {

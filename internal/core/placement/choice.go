@@ -8,6 +8,7 @@ import (
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/records"
+	"tenure/internal/core/registry"
 	"tenure/internal/core/succession"
 	"tenure/internal/core/wire"
 )
@@ -93,9 +94,10 @@ func (c *Chooser) ballotOf(now mono.Instant, v *vacancy, bids []bid, invitee *bi
 	all.Vacancy = succession.Vacancy{
 		Record: c.leaderState.CopyRecord(v.shard, &c.scratch.record), Offers: all.Offers[:0], Ceiling: c.ceiling(s), Fresh: s.LastToken() == 0, Lag: c.leaderState.MaxLag(v.shard),
 		NeedsSecond: c.leaderState.PinnedTo(s) != 0 && !s.Continuous && len(s.Candidates)+len(s.Kept()) > 1,
+		Declared:    c.leaderState.Declared(v.shard),
 	}
-	if all.Lag != nil && c.planned(now, v) && c.hasSay(now, s, s.Candidate(s.LastHolder)) {
-		all.Lag = nil // Planned work loses nothing. The bound takes over only once the last holder has gone.
+	if all.Lag != nil && (all.Exact || c.planned(now, v) && c.hasSay(now, s, s.Candidate(s.LastHolder))) {
+		all.Lag = nil // Planned work loses nothing. The bound takes over only after a holder that has merely stopped.
 	}
 	for i := range bids {
 		if b := &bids[i]; (b.stage == offered || b == invitee && b.bidden) && s.Candidate(b.node) != nil {
@@ -130,7 +132,9 @@ func (c *Chooser) addOffer(now mono.Instant, all *ballot, v *vacancy, s *lease.S
 	}
 	ruled := succession.Offer{Reading: b.reading, Unsure: b.unsure, Had: failed.had(b.reading)}
 	ruled.Node, ruled.Restarted = n.Name, all.Quorum.Set() && c.leaderState.RestartedSinceRead(all.Record, b.node)
-	ruled.Suspect = n.Drained && all.Fresh && c.leaderState.FirstRevision() != 0 // The backup may be older than the failover for which it was drained.
+	// The backup may be older than the failover for which it was drained. Or that was before version 9, when a drain stood for a mark.
+	ruled.Suspect = n.Drained && (all.Fresh && c.leaderState.FirstRevision() != 0 || c.leaderState.Upgraded() && b.node != s.LastHolder && !all.Names(n.Name))
+	ruled.Foreign = all.Kind == succession.None && v.noteForeign(c.leaderState, b.reading.Epoch)
 	switch {
 	case candidate.Unfit:
 		ruled.Role = succession.Unfit
@@ -140,6 +144,20 @@ func (c *Chooser) addOffer(now mono.Instant, all *ballot, v *vacancy, s *lease.S
 		ruled.Role = succession.Spent
 	}
 	all.offers, all.Offers = append(all.offers, o), append(all.Offers, ruled)
+}
+
+// A foreign token is one that a replica has offered as its epoch while another shard's lease had it.
+type foreign struct {
+	token lease.Token
+	shard string
+}
+
+// noteForeign reports whether an epoch is such a token. It stays one though that lease ends, until its shard is retired, as in a split.
+func (v *vacancy) noteForeign(table *registry.LeaderState, epoch uint64) bool {
+	if owner := table.ShardOf(lease.Token(epoch)); epoch != 0 && owner.Token != 0 && owner.Name != v.name {
+		v.foreign = &foreign{owner.Token, owner.Name}
+	}
+	return v.foreign != nil && uint64(v.foreign.token) == epoch && !table.Retired(v.foreign.shard)
 }
 
 // load counts a node's leases, and those that it is about to have.
@@ -183,11 +201,14 @@ func (o *offer) setbacks() int {
 func (c *Chooser) choiceFor(now mono.Instant, v *vacancy, s *lease.Shard, b *bid) *wire.Choice {
 	forcedSuccessor, record := b.node == s.ForcedSuccessor(), c.leaderState.Record(v.shard)
 	steady := record.Kind == b.reading.Kind && (record.Kind == succession.Paired || record.Kind == succession.None && len(v.bids) == 1)
-	if !b.bidden || steady && !forcedSuccessor && record.Settled() && c.leaderState.MaxLag(v.shard) == nil {
+	if !b.bidden || steady && !forcedSuccessor && record.Settled() && c.leaderState.MaxLag(v.shard) == nil && c.leaderState.Declared(v.shard) == nil {
 		return nil
 	}
 	all := c.ballotOf(now, v, v.bids, b)
 	first := all.Fresh && s.Ending == lease.Unknown && c.leaderState.FirstRevision() == 0 && record.Kind == succession.None
+	if b.reading.Kind == succession.Bare && c.leaderState.KeepsThinRecords() { // The shard may have been led before version 10.
+		first = false
+	}
 	choice, needed := all.ChoiceOf(all.of(b.node), forcedSuccessor, first, c.allGiveEpochs(s))
 	if !needed {
 		return nil

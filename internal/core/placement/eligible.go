@@ -1,8 +1,11 @@
 package placement
 
 import (
+	"slices"
+
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/succession"
 	"tenure/internal/core/wire"
 )
 
@@ -21,12 +24,14 @@ func (c *Chooser) hasSay(now mono.Instant, s *lease.Shard, candidate *lease.Cand
 	return candidate != nil && !candidate.Unfit && !s.Retired && c.leaderState.Glance(now, candidate.Node).Live
 }
 
-// counts is hasSay, except that a member of the shard's quorum answers even if it is unfit.
+// counts is hasSay, except that a replica whose answer the rule needs gives it even if it is unfit.
 func (c *Chooser) counts(now mono.Instant, id lease.ShardID, candidate *lease.Candidate) bool {
 	if candidate == nil || !candidate.Unfit {
 		return c.hasSay(now, c.leaderState.Shard(id), candidate)
 	}
-	return c.leaderState.Glance(now, candidate.Node).Live && c.leaderState.Record(id).Quorum.Has(c.leaderState.Node(candidate.Node).Name)
+	record, name := c.leaderState.Record(id), c.leaderState.Node(candidate.Node).Name
+	declared := slices.ContainsFunc(c.leaderState.Declared(id), func(q succession.Quorum) bool { return q.Has(name) })
+	return c.leaderState.Glance(now, candidate.Node).Live && (record.Quorum.Has(name) || declared || record.Restored && record.Names(name))
 }
 
 // lastResort reports whether a shard may go to a drained node that stands for it or has left it: it is vacant, and the others cannot take it,
@@ -133,7 +138,7 @@ func (c *Chooser) permits(now mono.Instant, shard lease.ShardID, node lease.Node
 	if s.LeftBy == node && v != nil && v.spurned && !v.has(offered) && !v.has(invited) {
 		return true // It is never canvassed, so it has to ask.
 	}
-	if record := c.leaderState.Record(shard); record.Demands() || !record.Known.IsZero() && (s.Candidate(node) != nil || v.isIgnored()) {
+	if record := c.leaderState.Record(shard); record.Demands() || c.leaderState.Declared(shard) != nil || !record.Known.IsZero() && (s.Candidate(node) != nil || v.isIgnored()) {
 		return false // Only a bid shows that a node is near enough.
 	}
 	// A fit candidate that asks while none is live is just coming back, and must not win by being the first.

@@ -49,6 +49,9 @@ func (c Explainer) Explain(now mono.Instant, r *pb.GetLeaseRequest) *pb.Lease {
 	for _, candidate := range slices.SortedFunc(slices.Values(s.Candidates), c.leaderState.ByName) {
 		l.Candidates = append(l.Candidates, c.describe(now, id, candidate))
 	}
+	for _, kept := range slices.SortedFunc(slices.Values(s.Kept()), c.leaderState.ByName) {
+		l.Stopped = append(l.Stopped, c.leaderState.Node(kept.Node).Name)
+	}
 	return l
 }
 
@@ -168,7 +171,7 @@ func (c Explainer) whyVacant(now mono.Instant, id lease.ShardID) string {
 		return fmt.Sprintf("the prefix %q is paused for another %v, so it waits for its last holder, %s",
 			pause.Prefix, pause.Left.AsDuration().Round(time.Second), c.leaderState.Node(c.leaderState.PinnedTo(s)).Name)
 	case c.leaderState.StrandedBy(s) != nil:
-		return fmt.Sprintf("no node stands for it, since %s has died or is restarting; start a replica, or forget its nodes", c.leaderState.StrandedBy(s).Name)
+		return fmt.Sprintf("no node stands for it, since %s has died, has stopped or is restarting; start a replica, or retire the shard", c.leaderState.StrandedBy(s).Name)
 	case len(s.Candidates) == 0:
 		return "no node stands for it"
 	case c.auctions.at(id) != nil:
@@ -230,6 +233,9 @@ func (c Explainer) whyRuledOut(now mono.Instant, v *vacancy) string {
 	s, record, node := c.leaderState.Shard(v.shard), c.leaderState.Record(v.shard), v.verdict.Node
 	switch lag := c.ballotOf(now, v, nil, nil).Lag; v.verdict.Why {
 	case succession.Misfits:
+		if v.foreign != nil {
+			return fmt.Sprintf("%s has token %d, which is of shard %s, so it is a replica of that one; mend the shard's name on that node%s", node, v.foreign.token, v.foreign.shard, orAccept)
+		}
 		var reading succession.Reading
 		if n := c.leaderState.NodeNamed(node); n != nil {
 			reading = v.reading(n.ID)
@@ -237,7 +243,18 @@ func (c Explainer) whyRuledOut(now mono.Instant, v *vacancy) string {
 		return c.describeMisfit(v.shard, node, reading) + orAccept
 	case succession.Unmeasured:
 		return node + " had led it without giving a position, so no other is known to have enough of its writes; bring that back" + orAccept
+	case succession.Absent:
+		if c.leaderState.Declared(v.shard) != nil {
+			return "its nodes declare a quorum that no holder has yet vouched for, so all members must show that the winner has every write; it waits for " + node + ", so bring that back" + orAccept
+		}
+		return "the cluster has been restored or has given up history, in which any replica may have led it; it waits for " + node + ", so bring that back" + orAccept
+	case succession.Tokenless:
+		return node + " has data and no token, so it may have writes that the others lack; stop it if it has not" + orAccept
 	case succession.Unproven:
+		if record.Restored {
+			return "the cluster has been restored or has given up history, and bare numbers that differ cannot show which replica has forked since; " +
+				"name the one that led last with `tenure lease move --accept-loss`"
+		}
 		return fmt.Sprintf("%s is the furthest ahead, but perhaps by writes that an earlier failover gave up, which a bare number cannot show; "+
 			"run `tenure node rebuilt %[1]s` if it has followed the last holder, and otherwise stop it%s", node, orAccept)
 	case succession.Outrun:
@@ -273,7 +290,7 @@ func (c Explainer) whyNoQuorum(v *vacancy, record *succession.Record) string {
 		answered := n != nil && slices.ContainsFunc(bids, func(b bid) bool { return b.node == n.ID && b.stage == offered })
 		if !answered {
 			missing = append(missing, member)
-		} else if c.leaderState.RestartedSinceRead(record, n.ID) {
+		} else if c.leaderState.RestartedSinceRead(record, n.ID) || record.Known.Epoch > 0 && v.reading(n.ID).Epoch == 0 {
 			restarted = append(restarted, member)
 		}
 	}
@@ -286,14 +303,17 @@ func (c Explainer) whyNoQuorum(v *vacancy, record *succession.Record) string {
 			why, c.leaderState.Node(bids[unsure].node).Name)
 	}
 	if len(missing) == 0 {
-		return why + ", and one that cannot lead is further or gives no epoch; mend that"
+		return why + ", and one that cannot lead is further, gives no epoch or has lost its token; mend that"
 	}
 	return fmt.Sprintf("%s; it waits for %s, so bring that back", why, strings.Join(missing, " or "))
 }
 
 func describePosition(p succession.Position) string {
-	if p.Epoch == 0 {
+	switch {
+	case p.Epoch == 0:
 		return fmt.Sprint("position ", p.Offset)
+	case p.Offset == 0:
+		return fmt.Sprint("epoch ", p.Epoch)
 	}
 	return fmt.Sprintf("position %d of epoch %d", p.Offset, p.Epoch)
 }

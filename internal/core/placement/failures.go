@@ -134,18 +134,10 @@ func (t *trouble) waivesLag(all *ballot) bool {
 	return slices.ContainsFunc(t.all(), func(f failures) bool { return f.runs && all.of(f.node) != nil && all.Reaches(all.of(f.node)) })
 }
 
-// excuses reports whether a candidate that makes no offer is not waited for: an operator has just revoked
-// its lease, or it has given the shard up because it failed, and has had its time to recover.
-func (t *trouble) excuses(now mono.Instant, s *lease.Shard, n lease.NodeID) bool {
-	f, heldLast := t.by(n), n == s.LastHolder
-	switch since := now.Sub(f.last); {
-	case heldLast && s.Ending == lease.Ousted:
-		return true
-	case !f.down:
-		return false
-	default:
-		return !f.mayPass || since >= recoveryTime
-	}
+// excuses reports whether a candidate that makes no offer is not waited for: it has given the shard up because it failed, and has had its time to recover.
+func (t *trouble) excuses(now mono.Instant, n lease.NodeID) bool {
+	f := t.by(n)
+	return f.down && (!f.mayPass || now.Sub(f.last) >= recoveryTime)
 }
 
 // noteRecovery takes any bid. An offer shows that the node's replica is up, unless it is from before the shard's last failure.

@@ -63,7 +63,7 @@ func TestAVacancyDoesNotWaitBehindOtherNodesProbes(t *testing.T) {
 	f.acquire("n3", "a")
 	f.stand(&pb.Candidacy{Shard: "a"}, "n3")
 	for _, node := range []string{"n1", "n2"} {
-		f.chooser.askHolder(f.now, f.leaderState.Shard(f.leaderState.ShardNamed("of-"+node)))
+		f.chooser.askHolder(f.leaderState.Shard(f.leaderState.ShardNamed("of-" + node)))
 	}
 	f.release("a")
 	var order []string

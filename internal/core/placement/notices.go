@@ -48,9 +48,10 @@ type node struct {
 	bidding int32    // Its bids that are not out.
 
 	// What it is to be told in its turn. The bid says what there is to ask about a shard, if anything still is.
-	due   []lease.ShardID
-	yield []uint64
-	probe []string
+	due     []lease.ShardID
+	yield   []uint64
+	probe   []string
+	toProbe map[string]bool // The same shards, so that none is there twice.
 
 	// The last notice that asked it something, the last that it answered, the last before its latest change of
 	// session, and the last that is taken to have gone astray.
@@ -227,11 +228,15 @@ func (c *Chooser) takeTurn(now mono.Instant, n *node) *pb.Notice {
 	return message
 }
 
-// AddCanvass adds shards to a notice's canvass, and keeps those that are vacant first.
+// AddCanvass adds shards to a notice's canvass, and keeps those that are vacant first. A shard with a final position is not among those,
+// since a standby that stopped receiving would never reach it.
 func (c *Chooser) AddCanvass(message *pb.Notice, shards []string) {
 	for _, shard := range shards {
 		message.Canvass = append(message.Canvass, shard)
-		if c.vacancies.count > 0 && c.vacancies.at(c.leaderState.ShardNamed(shard)) != nil {
+		if c.vacancies.count == 0 {
+			continue
+		}
+		if id := c.leaderState.ShardNamed(shard); c.vacancies.at(id) != nil && !c.leaderState.Gist(id).Final {
 			message.Canvass[len(message.Canvass)-1], message.Canvass[message.Vacant] = message.Canvass[message.Vacant], shard
 			message.Vacant++
 		}

@@ -155,7 +155,8 @@ func (c *Chooser) takeLot(now mono.Instant, o *Offer, l *lot, reading succession
 		return
 	}
 	again := a.leader != nil && c.tally(a.offer).node == own.node
-	if !a.admits(&reading) || again && reading.Below(a.best) {
+	beyondFinal := l.final && reading.Epoch == a.best.Epoch && reading.Offset > a.best.Offset
+	if !a.admits(&reading) || again && reading.Below(a.best) || beyondFinal || a.choice && c.leaderState.ShardOf(lease.Token(reading.Epoch)).Token != 0 {
 		c.dissolve(now, a)
 		return
 	}
@@ -183,7 +184,7 @@ func (a *auction) admits(r *succession.Reading) bool {
 	case succession.Ordered:
 		r.Epoch = 0
 	}
-	return r.Kind == a.kind && r.Epoch <= a.ceiling
+	return r.Kind == a.kind && r.Epoch <= a.ceiling && (r.Epoch > 0 || a.best.Epoch == 0)
 }
 
 // outranks takes an offer that is level with the best.
@@ -208,7 +209,7 @@ func (c *Chooser) decide(now mono.Instant, a *auction) {
 		if a.stage, a.leader.state = won, winning; a.choice || a.probe {
 			a.leader.state = winningNoted
 		}
-		if a.stale {
+		if a.stale || a.kind == succession.Paired && !a.quorum { // The record must hear of the new reign.
 			c.probes.stale.add(a.shard)
 		}
 		t.load, t.won = t.load+1, true

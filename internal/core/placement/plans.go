@@ -29,7 +29,7 @@ func (c *Chooser) plan(now mono.Instant, id lease.ShardID, ended lease.Token, p 
 	switch {
 	case !c.rosters.enabled, s.Retired, s.Successor != 0, s.LeftBy != 0, c.leaderState.Paused(s), c.leaderState.Halted(s.Name) != "":
 		return false
-	case c.trouble(id) != nil, c.misfit(id) != nil, c.handovers.targets[id].target != 0, c.leaderState.Reporting(s.LastToken()):
+	case c.trouble(id) != nil, c.misfit(id) != nil, c.handovers.targets[id].target != 0, c.leaderState.Reporting(s.LastToken()), c.leaderState.Declared(id) != nil:
 		return false
 	}
 	plain, sure := c.planAtAGlance(now, id, s, p)
@@ -61,7 +61,7 @@ func (c *Chooser) planByTheRule(now mono.Instant, id lease.ShardID, ended lease.
 	*v = vacancy{name: s.Name, shard: id, ended: ended}
 	supposed := succession.Reading{Position: record.Known, Kind: record.Kind}
 	switch {
-	case record.Kind == succession.Bare, len(record.Marks) > 0, record.Unmeasured != "":
+	case record.Kind == succession.Bare, len(record.Marks) > 0, record.Unmeasured != "", record.Restored && !record.Quorum.Set():
 		return false
 	case record.Final && !c.auctionsFinals(s):
 		return false

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,8 +14,9 @@ import (
 )
 
 // A holder that has died cannot give its position, so whatever the rule will need is asked for while the shard is led. The holder is
-// *probed*: it is canvassed as if the shard were vacant, and its answer is logged. That happens once a second under a max_lag, and once
-// whenever a quorum is set or one of its members restarts. A standby is asked while its answer might end a mark or a warning.
+// *probed*: it is canvassed as if the shard were vacant, and its answer is logged. That happens once a second under a max_lag, once
+// whenever a quorum is set or one of its members restarts, and once in each reign if there is no quorum.
+// A standby is asked while its answer might end a mark or a warning.
 
 const (
 	probeEvery = time.Second
@@ -43,6 +45,8 @@ type probe struct {
 	open   bool // The holder has yet to answer. It cannot fill the log with answers that nobody asked for.
 	missed int  // How many in a row it has declined or ignored.
 	rounds int
+
+	askedAt, readAt mono.Instant // When the holder was last asked, and when it last gave a position.
 }
 
 // noteProbes takes a led shard that has changed. It asks at once if the shard has only now come to need that, or has a new holder.
@@ -116,7 +120,7 @@ func (c *Chooser) repeatProbes(now mono.Instant) {
 
 func (c *Chooser) repeatProbe(now mono.Instant, id lease.ShardID) (goesOn bool) {
 	s, p := c.leaderState.Shard(id), c.probes.of.at(id)
-	if p.open && p.token == s.Token && c.leaderState.InUse(s) && c.leaderState.Live(now, c.leaderState.Node(s.Holder)) {
+	if p.open && p.token == s.Token && (c.leaderState.InUse(s) && c.leaderState.Live(now, c.leaderState.Node(s.Holder)) || c.outlasts(now, s)) {
 		c.countMiss(now, id, c.reports.at(id))
 		c.logFor(s.Holder)
 	}
@@ -132,20 +136,24 @@ func (c *Chooser) repeatProbe(now mono.Instant, id lease.ShardID) (goesOn bool) 
 func (c *Chooser) ask(now mono.Instant, id lease.ShardID) bool {
 	s, record := c.leaderState.Shard(id), c.leaderState.Record(id)
 	w := c.wishOf(now, id)
-	holder := c.measuredByLag(id) || w != nil && record.NeedsReading(w.quorum) || record.Quorum.Set() && c.needsFreshReading(s, record)
+	holder := c.measuredByLag(id) || w != nil && record.NeedsReading(w.quorum) || record.Quorum.Set() && c.needsFreshReading(s, record) || c.awaitsReading(s, record)
 	standbys := c.askStandbys(now, id, s, record)
 	if !holder && !standbys {
 		return false
 	}
 	p := c.probes.of.at(id)
 	if p.token != s.Token {
-		p = probe{token: s.Token}
+		p = probe{token: s.Token, missed: record.Missed}
 	}
-	p.open = holder
+	if record.Unmeasured == "" && c.measuredByLag(id) && c.ledThroughOutage(now, s, p) {
+		c.log(id, s.Token, wire.Reported_Shard_UNMEASURED, succession.Reading{})
+		c.logFor(s.Holder)
+	}
+	p.open, p.askedAt = holder, now
 	p.rounds++
 	c.probes.of.set(id, p)
 	if holder {
-		c.askHolder(now, s)
+		c.askHolder(s)
 	}
 	return true
 }
@@ -166,15 +174,34 @@ func (c *Chooser) memberRestarted(s *lease.Shard, record *succession.Record) boo
 	})
 }
 
-// askHolder gives up if the holder's turn is so slow in coming that questions are piling up.
-func (c *Chooser) askHolder(now mono.Instant, s *lease.Shard) {
-	if n := c.node(s.Holder); len(n.probe) < len(c.leaderState.Node(n.id).Held) {
-		c.queueProbe(n, s.Name)
-	}
+// awaitsReading reports whether the log should hear that the holder leads.
+func (c *Chooser) awaitsReading(s *lease.Shard, record *succession.Record) bool {
+	return record.AwaitsReading(uint64(s.Token)) && !c.leaderState.KeepsThinRecords()
 }
 
+// outlasts reports whether sponsors' promises may be keeping a lease beyond its ttl. Its holder then writes on, though nobody hears it.
+func (c *Chooser) outlasts(now mono.Instant, s *lease.Shard) bool {
+	return now > c.leaderState.Deadline(s) && now < c.leaderState.PromisedUntil(c.leaderState.Node(s.Holder), s)
+}
+
+// ledThroughOutage reports whether sponsors may have kept the holder leading through a long outage, and it has given no position since.
+// An outage of which the length is unknown counts as a long one.
+func (c *Chooser) ledThroughOutage(now mono.Instant, s *lease.Shard, p probe) bool {
+	outage := c.leaderState.Outage()
+	return outage.Length >= lease.OneReturn && outage.Ended >= cmp.Or(p.readAt, now.Add(-lease.OneReturn)) && c.leaderState.PromisedUntil(c.leaderState.Node(s.Holder), s) != 0
+}
+
+func (c *Chooser) askHolder(s *lease.Shard) { c.queueProbe(c.node(s.Holder), s.Name) }
+
+// queueProbe drops no question, and needs no bound, since a shard is in a node's queue only once.
 func (c *Chooser) queueProbe(n *node, shard string) {
-	n.probe = append(n.probe, shard)
+	if n.toProbe[shard] {
+		return
+	}
+	if n.toProbe == nil {
+		n.toProbe = map[string]bool{}
+	}
+	n.probe, n.toProbe[shard] = append(n.probe, shard), true
 	c.probes.queued++
 	c.awaitProbeTurn(n)
 }
@@ -190,6 +217,12 @@ func (c *Chooser) takeProbes(now mono.Instant, n *node) []string {
 		return nil
 	}
 	shards, w := takeSome(&n.probe), &c.probes.window
+	if len(n.probe) == 0 {
+		n.toProbe = nil
+	}
+	for i := 0; i < len(shards) && n.toProbe != nil; i++ {
+		delete(n.toProbe, shards[i])
+	}
 	if c.probes.queued -= len(shards); c.reachable(n.id) && c.leaderState.Glance(now, n.id).Live {
 		n.probed = w.nextID()
 		w.add(&notice{id: n.probed, since: now, weight: weigh(&pb.Notice{Canvass: shards})})
@@ -222,13 +255,13 @@ func (c *Chooser) takeMeasurement(now mono.Instant, id lease.ShardID, r report, 
 	case answer.Decline, !own:
 		c.countMiss(now, id, r)
 		return false
-	case p.missed > 0:
-		p.missed = 0
-		c.probes.of.set(id, p)
 	}
+	p.missed, p.readAt = 0, now
+	c.probes.of.set(id, p)
 	lag := c.leaderState.LagToLog(id)
 	sameLag := record.Bounded == (lag != nil) && (lag == nil || *lag == record.MaxLag)
-	idle := sameLag && (lag == nil || !record.Known.Below(position)) && record.Unmeasured == "" && !record.Quorum.Set()
+	idle := sameLag && (lag == nil || !record.Known.Below(position)) && record.Unmeasured == "" && record.Missed == 0 && !record.Exact &&
+		!record.Quorum.Set() && !c.awaitsReading(s, record)
 	if wished == nil && (idle || !c.leaderState.MayMeasure()) {
 		return false
 	}
@@ -243,13 +276,18 @@ func (c *Chooser) takeMeasurement(now mono.Instant, id lease.ShardID, r report, 
 // countMiss takes a probe that has brought no position.
 func (c *Chooser) countMiss(now mono.Instant, id lease.ShardID, r report) {
 	s, p := c.leaderState.Shard(id), c.probes.of.at(id)
-	if !c.measuredByLag(id) || r.token == s.Token && (r.reign == promoting || r.stopped) {
+	if !c.measuredByLag(id) || r.token == s.Token && r.stopped {
 		return
 	}
 	p.missed++
 	c.probes.of.set(id, p)
-	running := now.Sub(c.leaderState.Node(s.Holder).LastHeard()) <= 2*probeEvery // A dead node passes for live for two heartbeats, which may be many probes.
-	if p.missed >= maxMissed && running && c.leaderState.Record(id).Unmeasured == "" {
+	heard := c.leaderState.Node(s.Holder).LastHeard()
+	running := now.Sub(heard) <= 2*probeEvery || c.outlasts(now, s) // A dead node passes for live for two heartbeats, which may be many probes.
+	switch {
+	case !running, c.leaderState.Record(id).Unmeasured != "":
+	case p.missed >= maxMissed:
 		c.log(id, s.Token, wire.Reported_Shard_UNMEASURED, succession.Reading{})
+	case (heard >= p.askedAt || p.missed > timesTold) && c.leaderState.MayMeasure() && !c.leaderState.KeepsThinRecords(): // A zone that has just died logs nothing.
+		c.log(id, s.Token, wire.Reported_Shard_MISSED, succession.Reading{Position: succession.Position{Offset: uint64(p.missed)}})
 	}
 }

@@ -54,6 +54,11 @@ func (c *Chooser) SetQuorums(now mono.Instant, r *pb.QuorumRequest) (done bool, 
 	for _, each := range r.Shards {
 		id := c.leaderState.ShardNamed(each.Shard)
 		quorum, record := records.QuorumOf(each.Quorum, func(name string) string { return name }), c.leaderState.Record(id)
+		if r.Node != "" {
+			if refusal := c.leaderState.Fence(&pb.ReleaseRequest{Shard: each.Shard, Token: each.Token, Node: r.Node, Incarnation: r.Incarnation}); refusal != nil {
+				return false, refusal
+			}
+		}
 		switch w := c.wishOf(now, id); {
 		case record.QuorumSetAt > date && record.Quorum.Equal(quorum):
 			continue
@@ -88,12 +93,6 @@ func (c *Chooser) SetQuorums(now mono.Instant, r *pb.QuorumRequest) (done bool, 
 }
 
 func (c *Chooser) refuseQuorum(r *pb.QuorumRequest, each *pb.QuorumRequest_Shard, s *lease.Shard) *pb.Refusal {
-	if r.Node != "" {
-		claim := &pb.ReleaseRequest{Shard: each.Shard, Token: each.Token, Node: r.Node, Incarnation: r.Incarnation}
-		if refusal := c.leaderState.Fence(claim); refusal != nil {
-			return refusal
-		}
-	}
 	switch {
 	case s.Name == "":
 		return pb.Refuse(pb.Reason_NOT_FOUND, "shard %s has no holder and no candidates", each.Shard)
@@ -101,6 +100,17 @@ func (c *Chooser) refuseQuorum(r *pb.QuorumRequest, each *pb.QuorumRequest_Shard
 		return pb.Refuse(pb.Reason_CONFLICT, "shard %s is not led, and a quorum is set only with its holder's position; try again once it is", each.Shard)
 	}
 	present := c.leaderState.Record(c.leaderState.ShardNamed(each.Shard)).Quorum
+	if own := s.Candidate(s.Holder); r.Node == "" && each.Quorum == nil && own != nil && own.Declares {
+		return pb.Refuse(pb.Reason_CONFLICT, "the holder of shard %s declares its quorum, and its database keeps to that; "+
+			"under tenure hold, remove it from the shards file, and send SIGHUP", each.Shard)
+	}
+	// The holder's own copy counts. A database that is only told of other members would go on confirming with one copy too few among them.
+	if holder := c.leaderState.Node(s.Holder).Name; present.Has(holder) && int(each.Quorum.GetCopies()) >= present.Copies && !slices.Contains(each.Quorum.Members, holder) {
+		return pb.Refuse(pb.Reason_CONFLICT, "%s leads shard %s, and its copy counts towards the quorum; move the shard before you leave it out", holder, each.Shard)
+	}
+	if r.Node != "" { // The holder says what its database does, so that is the truth even of a member that has yet to stand.
+		return nil
+	}
 	// A member is replaced by way of a quorum that has both the old and the new, and the old may have left by then.
 	keepsAll := !slices.ContainsFunc(present.Members, func(member string) bool { return !slices.Contains(each.Quorum.GetMembers(), member) })
 	for _, member := range each.Quorum.GetMembers() {

@@ -159,7 +159,7 @@ func (c *Chooser) askReign(now mono.Instant, id lease.ShardID, since uint64) rei
 		c.reports.set(id, r)
 	}
 	if r.reign != led {
-		c.askHolder(now, s)
+		c.askHolder(s)
 	}
 	return r.reign
 }

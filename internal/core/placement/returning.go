@@ -72,6 +72,13 @@ func (c *Chooser) allReadmitted(now mono.Instant, offers []offer) bool {
 	return !slices.ContainsFunc(offers, func(o offer) bool { return !c.leaderState.Readmitted(now, o.node, maxReturnWait) })
 }
 
+// awaitsStrangers reports whether the shard has been led in a history that is lost, and nothing says which replicas it had. That is so if it
+// is newer than the backup, or the backup names none.
+func (c *Chooser) awaitsStrangers(now mono.Instant, v *vacancy, all *ballot, best *offer) bool {
+	led := all.Restored || all.Fresh && c.leaderState.FirstRevision() != 0 && all.of(best.node).Epoch > 0
+	return led && len(all.Marks) == 0 && !all.Quorum.Set() && all.Declared == nil && now.Sub(v.concludedAt) < maxReturnWait
+}
+
 // tooSoonToAsk reports whether the choice would be put off even if every eligible candidate made an offer. While a whole fleet comes
 // back, canvasses in vain would be most of the leader's work.
 func (c *Chooser) tooSoonToAsk(now mono.Instant, id lease.ShardID, s *lease.Shard) bool {

@@ -59,6 +59,7 @@ func (c *Chooser) countRisks(now mono.Instant) {
 	for end := min(r.counted+risksPerTick, c.leaderState.LastShard()); r.counted < end; {
 		r.counted++
 		c.countRisksOf(now, r.counted, r.next)
+		c.noteProbes(now, r.counted) // Questions follow from the state, so this asks whatever no event has.
 	}
 	if r.counted == c.leaderState.LastShard() {
 		*r = risks{last: r.next, restUntil: now.Add(risksRest), current: r.current}
@@ -153,7 +154,7 @@ func (c *Chooser) muster(now mono.Instant, id lease.ShardID, record *succession.
 		if member {
 			m.members++
 		}
-		if each.Node != s.Holder && !each.Unfit && !c.forbidden(s, each.Node) {
+		if each.Node != s.Holder && !each.Unfit && !c.forbidden(s, each.Node) && !c.unproven(s, record, each.Node) {
 			m.forcedSuccessors++
 		}
 	}
@@ -207,6 +208,14 @@ func (c *Chooser) riskOf(now mono.Instant, id lease.ShardID) func() string {
 // riskToChoice is riskOf for what would make the rule wait, though the standbys are there.
 func (c *Chooser) riskToChoice(now mono.Instant, id lease.ShardID, record *succession.Record) func() string {
 	s := c.leaderState.Shard(id)
+	for _, each := range s.Candidates {
+		if q := c.leaderState.DeclaredBy(id, each.Node); each.Declares && !q.Equal(record.Quorum) {
+			return func() string {
+				return fmt.Sprintf("%s declares a quorum of %d of %s, which is not the shard's, and would impose it after a failover; give all of its nodes the same",
+					c.leaderState.Node(each.Node).Name, q.Copies, strings.Join(q.Members, ", "))
+			}
+		}
+	}
 	if record.Kind == succession.None && record.Unmeasured == "" {
 		return nil
 	}
@@ -221,13 +230,8 @@ func (c *Chooser) riskToChoice(now mono.Instant, id lease.ShardID, record *succe
 			return record.Unmeasured + " leads it without giving a position, so no other is known to be within max_lag; mend its position"
 		}
 	}
-	if !record.Marked() || c.leaderState.PolicyOf(s).GetOrdered() {
-		return nil
-	}
 	for i, each := range s.Candidates {
-		n, known := c.leaderState.Node(each.Node), c.node(each.Node)
-		keepsNone := known.givesAs == n.Incarnation && known.gives == succession.None
-		if n.ID != s.Holder && record.HasMark(n.Name) && c.hasSay(now, s, &s.Candidates[i]) && !keepsNone && c.conditionOf(now, id, each) != pb.Replica_DOWN {
+		if n := c.leaderState.Node(each.Node); n.ID != s.Holder && c.unproven(s, record, n.ID) && c.hasSay(now, s, &s.Candidates[i]) && c.conditionOf(now, id, each) != pb.Replica_DOWN {
 			return func() string {
 				return fmt.Sprintf("%s missed a failover, and its bare number cannot show that it follows beyond position %d; "+
 					"once it does, run `tenure node rebuilt %[1]s`", n.Name, record.ProvenTo(n.Name))
@@ -235,6 +239,16 @@ func (c *Chooser) riskToChoice(now mono.Instant, id lease.ShardID, record *succe
 		}
 	}
 	return nil
+}
+
+// unproven reports whether a replica has a mark that would keep it from winning.
+func (c *Chooser) unproven(s *lease.Shard, record *succession.Record, id lease.NodeID) bool {
+	if len(record.Marks) == 0 {
+		return false
+	}
+	n, known := c.leaderState.Node(id), c.node(id)
+	keepsNone := known.givesAs == n.Incarnation && known.gives == succession.None
+	return record.HasMark(n.Name) && !keepsNone && !c.leaderState.PolicyOf(s).GetOrdered()
 }
 
 func (c *Chooser) describeMisfit(id lease.ShardID, node string, r succession.Reading) string {

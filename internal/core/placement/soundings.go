@@ -35,19 +35,19 @@ func (c *Chooser) soundOut(now mono.Instant, id lease.ShardID) bool {
 		return true
 	case found.token != s.Token, found.drained != drained && !found.willing:
 		found = sounding{token: s.Token, target: s.Successor, drained: drained, since: now}
-		c.askHolder(now, s) // It may give no position once it has been demoted.
+		c.askHolder(s) // It may give no position once it has been demoted.
 	case found.willing, now.Sub(found.askedAt) < probeEvery:
 		return found.willing
 	}
 	found.askedAt = now
 	c.soundings.set(id, found)
 	for i, candidate := range s.Candidates {
-		switch n := c.node(candidate.Node); {
+		switch {
 		case !c.sounded(now, s, &s.Candidates[i]):
 		case candidate.Node == s.Successor:
-			c.AskPosition(now, n.id, s.Name)
-		case found.since == now || len(n.probe) <= few: // Otherwise the last question may still be waiting there.
-			c.queueProbe(n, s.Name)
+			c.AskPosition(now, candidate.Node, s.Name)
+		default:
+			c.queueProbe(c.node(candidate.Node), s.Name)
 		}
 	}
 	return false

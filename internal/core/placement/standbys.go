@@ -112,7 +112,7 @@ func (c *Chooser) tooFarBehind(id lease.ShardID, reading succession.Reading) boo
 	if c.measuredByLag(id) {
 		return !position.Within(*c.leaderState.MaxLag(id), known)
 	}
-	return record.Quorum && position.Below(known)
+	return (record.Quorum || record.Kind == succession.Paired) && position.Below(known)
 }
 
 // askStandbys asks those whose last answers were bad, and those that are marked unless they are known to give only bare numbers.

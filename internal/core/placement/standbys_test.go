@@ -68,6 +68,7 @@ func TestAStandbyThatDeclinesIsDownUntilItAnswers(t *testing.T) {
 	f := paired(t)
 	f.releaseAs(pb.ReleaseRequest_REPLICA_DOWN)
 	f.goesTo("n2", time.Second, declines, 5, 4)
+	f.store("n1", "n2", "n3")
 	f.answer(2*probeEvery, declines, 5, 5)
 	f.shows("n1 is down", "")
 	f.answer(3*probeEvery, 5, 5, 5)

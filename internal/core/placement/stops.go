@@ -50,6 +50,8 @@ func (c Explainer) WhyNotStop(now mono.Instant, id lease.ShardID, stop Stop) str
 		why = fmt.Sprintf("it must keep %d of its replicas, and would have %d", keep, left.sound)
 	case losesHolder && (left.forcedSuccessors == 0 || c.leaderState.Paused(s)):
 		why = fmt.Sprintf("%s leads it, and it is paused or no other replica could take over", c.leaderState.Node(s.Holder).Name)
+	case losesHolder && (c.leaderState.Declared(id) != nil || !record.Quorum.Set() && (record.Unmeasured != "" || record.Restored)):
+		why = fmt.Sprintf("%s leads it and has yet to give its position, so a failover might wait for it; drain that first", c.leaderState.Node(s.Holder).Name)
 	case losesHolder && record.Quorum.Set() && left.voters < record.Quorum.Needs():
 		why = fmt.Sprintf("%s leads it, and too few members would be left for a failover; drain that first", c.leaderState.Node(s.Holder).Name)
 	default:

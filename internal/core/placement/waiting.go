@@ -60,7 +60,7 @@ func (c *Chooser) mayBeFurther(now mono.Instant, v *vacancy, all *ballot, best *
 	if i := slices.IndexFunc(v.bids, func(b bid) bool { return b.stage == passedOver && b.mayBeat(v, best) }); i >= 0 {
 		return silent, v.bids[i].node
 	}
-	if c.allReadmitted(now, all.offers) {
+	if c.allReadmitted(now, all.offers) || c.awaitsStrangers(now, v, all, best) {
 		return returning, 0
 	}
 	if all.HasEveryWrite(all.of(best.node)) || c.matchesLastHolder(now, v, all, best) {
@@ -68,15 +68,15 @@ func (c *Chooser) mayBeFurther(now mono.Instant, v *vacancy, all *ballot, best *
 	}
 	for i := range v.bids {
 		switch b, run := &v.bids[i], v.decliners[v.bids[i].node]; {
-		case b.stage == unheard && !t.excuses(now, s, b.node):
+		case b.stage == unheard && !t.excuses(now, b.node):
 			return silent, b.node
-		case b.stage == declined && !t.excuses(run.latest, s, b.node) && b.mayBeat(v, best) && run.latest.Sub(run.first) < timing.ReplicaWait:
+		case b.stage == declined && !t.excuses(run.latest, b.node) && b.mayBeat(v, best) && run.latest.Sub(run.first) < timing.ReplicaWait:
 			return declining, b.node
 		}
 	}
 	for _, some := range [...][]lease.Candidate{s.Candidates, s.Kept()} {
 		for _, candidate := range some {
-			if c.aboutToStand(now, s, candidate) && !t.excuses(now, s, candidate.Node) {
+			if c.aboutToStand(now, s, candidate) && !t.excuses(now, candidate.Node) {
 				return restarting, candidate.Node
 			}
 		}

@@ -18,7 +18,7 @@ func (c *Chooser) barred(s *lease.Shard, n lease.NodeID) bool {
 // forbidden spares the target of a move. It also spares the holder, or a handover that failed would leave the shard unled.
 func (c *Chooser) forbidden(s *lease.Shard, n lease.NodeID) bool {
 	never := c.leaderState.PolicyOf(s).GetNeverZones()
-	if len(never) == 0 || n == s.Successor || n == s.Holder || s.Token == 0 && n == s.LastHolder {
+	if len(never) == 0 || n == s.Successor || n == s.Holder || s.Token == 0 && n == s.LastHolder && n == c.leaderState.LastHolder(s) {
 		return false
 	}
 	return s.Candidate(n) != nil && slices.Contains(never, c.leaderState.Node(n).Zone)

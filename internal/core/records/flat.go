@@ -29,17 +29,18 @@ type flat struct {
 	size, copies                uint8
 	kind                        succession.Kind
 	final, bounded, restored    bool
+	exact, orphaned             bool
 }
 
 func fitsFlat(r *succession.Record) bool {
 	return len(r.Quorum.Members) <= len(members{}) && r.Quorum.Copies <= len(members{}) &&
-		r.Leaving.IsZero() && r.Unmeasured == "" && len(r.Restarts) == 0 && len(r.Marks) == 0 && r.MarkedAt == 0
+		r.Leaving.IsZero() && r.Unmeasured == "" && r.Missed == 0 && len(r.Restarts) == 0 && len(r.Marks) == 0 && r.MarkedAt == 0
 }
 
 func (f *flat) expand(names *members) succession.Record {
 	r := succession.Record{
 		Kind: f.kind, Known: f.known, Final: f.final, Bounded: f.bounded, MaxLag: f.maxLag,
-		QuorumSetAt: f.quorumSetAt, ReadAt: f.readAt, Restored: f.restored,
+		QuorumSetAt: f.quorumSetAt, ReadAt: f.readAt, Restored: f.restored, Exact: f.exact, Orphaned: f.orphaned,
 	}
 	if r.Quorum.Copies = int(f.copies); f.size > 0 {
 		r.Quorum.Members = names[:f.size]
@@ -135,7 +136,7 @@ func (rs *columns) writeFlat(id lease.ShardID, r *stored) {
 	rs.roster.replace(&f.payer, r.payer)
 	rs.roster.entries[f.payer].paid++
 	f.kind, f.known, f.final, f.restored = r.Kind, r.Known, r.Final, r.Restored
-	f.bounded, f.maxLag = r.Bounded, r.MaxLag
+	f.bounded, f.maxLag, f.exact, f.orphaned = r.Bounded, r.MaxLag, r.Exact, r.Orphaned
 	f.quorumSetAt, f.readAt = r.QuorumSetAt, r.ReadAt
 }
 

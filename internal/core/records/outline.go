@@ -15,7 +15,7 @@ type Gist struct {
 	Kind                   succession.Kind
 	Known                  succession.Position
 	Final, Quorum, Bounded bool
-	MaxLag                 uint64
+	MaxLag, ReadAt         uint64
 }
 
 // Gist is Record, for a caller that needs no more.
@@ -23,21 +23,26 @@ func (t *Table) Gist(id lease.ShardID) Gist {
 	switch s := t.Shard(id); {
 	case !simple(s):
 		r := t.Record(id)
-		return Gist{r.Kind, r.Known, r.Final, r.Quorum.Set(), r.Bounded, r.MaxLag}
+		return Gist{r.Kind, r.Known, r.Final, r.Quorum.Set(), r.Bounded, r.MaxLag, r.ReadAt}
 	case s.Form == noRecord:
 		return Gist{}
 	}
 	f := t.records.flats.At(id)
-	return Gist{f.kind, f.known, f.final, f.copies > 0, f.bounded, f.maxLag}
+	return Gist{f.kind, f.known, f.final, f.copies > 0, f.bounded, f.maxLag, f.readAt}
 }
 
-// Uneventful reports whether a shard's record is sure to have no bound, mark or restart, and no member whose node has restarted since it was read.
+// Uneventful reports whether a shard's record is sure to have no bound, mark or restart, no member whose node has restarted since it was read,
+// and no reign to hear of.
 func (t *Table) Uneventful(id lease.ShardID) bool {
 	f, since := t.ordinary(id), t.FirstRevision()
 	for _, c := range t.Shard(id).Candidates {
 		since = max(since, t.dataSince[c.Node])
 	}
-	return f != nil && (f.copies == 0 || f.readAt >= since)
+	if f == nil || f.copies > 0 && f.readAt < since {
+		return false
+	}
+	record := f.expand(new(members))
+	return !record.AwaitsReading(uint64(t.Shard(id).LastToken()))
 }
 
 // An Outline is all that the rule needs of most records.
@@ -67,15 +72,15 @@ func (t *Table) Outline(id lease.ShardID, voters []lease.NodeID) (_ Outline, ok 
 	return Outline{succession.Reading{Position: f.known, Kind: f.kind}, f.final, f.copies > 0, elects}, true
 }
 
-// ordinary returns a record that is flat, and has neither a bound nor bare numbers, or else nil.
+// ordinary returns a record that is flat, and has no bound, no bare numbers and no gap that only a quorum would close, or else nil.
 func (t *Table) ordinary(id lease.ShardID) *flat {
 	switch s := t.Shard(id); {
-	case !simple(s) || slices.ContainsFunc(s.Candidates, func(c lease.Candidate) bool { return c.Bounded }):
+	case !simple(s) || slices.ContainsFunc(s.Entries(), func(c lease.Candidate) bool { return c.Bounded }):
 		return nil
 	case s.Form == noRecord:
 		return &noFlat
 	}
-	if f := t.records.flats.At(id); f.kind != succession.Bare && !f.bounded {
+	if f := t.records.flats.At(id); f.kind != succession.Bare && !f.bounded && (!f.restored || f.copies > 0) {
 		return f
 	}
 	return nil

@@ -18,6 +18,7 @@ func (r *stored) encode(shard string, room *RecordRoom) *wire.History {
 		Shard: shard, Kind: wire.PositionKind(r.Kind), KnownEpoch: r.Known.Epoch, KnownOffset: r.Known.Offset, Final: r.Final,
 		LeavingEpoch: r.Leaving.Epoch, LeavingOffset: r.Leaving.Offset, Unmeasured: r.Unmeasured,
 		QuorumSetAt: r.QuorumSetAt, ReadAt: r.ReadAt, MarkedAt: r.MarkedAt, Restored: r.Restored, Payer: r.payer,
+		Exact: r.Exact, Missed: uint32(r.Missed), Orphaned: r.Orphaned,
 	}
 	if r.Quorum.Set() {
 		room.quorum.Members, room.quorum.Copies = r.Quorum.Members, uint32(r.Quorum.Copies)
@@ -45,6 +46,7 @@ func decodeRecord(h *wire.History) stored {
 		Leaving: succession.Position{Epoch: h.LeavingEpoch, Offset: h.LeavingOffset}, Unmeasured: h.Unmeasured,
 		Bounded: h.MaxLag != nil, MaxLag: h.GetMaxLag(),
 		Quorum: quorumIn(h.Quorum), QuorumSetAt: h.QuorumSetAt, ReadAt: h.ReadAt, MarkedAt: h.MarkedAt, Restored: h.Restored,
+		Exact: h.Exact, Missed: int(h.Missed), Orphaned: h.Orphaned,
 	}}
 	for _, e := range h.Restarts {
 		r.Restarts = append(r.Restarts, succession.Restart{Node: e.Node, Revision: e.Revision})
@@ -96,7 +98,7 @@ func readingOf(kind wire.PositionKind, epoch, offset uint64) succession.Reading 
 func EncodeChoice(shard string, c succession.Choice) *wire.Choice {
 	return &wire.Choice{
 		Shard: shard, Kind: wire.PositionKind(c.Kind), Epoch: c.Epoch, Offset: c.Offset,
-		Parted: c.Parted, Covered: c.Covered, First: c.First, MaxLag: c.MaxLag,
+		Parted: c.Parted, Covered: c.Covered, First: c.First, MaxLag: c.MaxLag, Declared: c.Declared,
 	}
 }
 
@@ -105,11 +107,12 @@ func DecodeChoice(c *wire.Choice) succession.Choice {
 	if c == nil {
 		return succession.Choice{}
 	}
-	return succession.Choice{Reading: readingOf(c.Kind, c.Epoch, c.Offset), Parted: c.Parted, Covered: c.Covered, First: c.First, MaxLag: c.MaxLag}
+	return succession.Choice{Reading: readingOf(c.Kind, c.Epoch, c.Offset), Parted: c.Parted, Covered: c.Covered, First: c.First, MaxLag: c.MaxLag, Declared: c.Declared}
 }
 
-// Outliving returns what a backup keeps of a shard's history, or nil. It takes the shard's stored records, of which the second may be empty.
-func Outliving(s *wire.Shard, h *wire.History, holderIsPositioned bool) *wire.History {
+// Outliving returns what a backup keeps of a shard's history, or nil. It takes the shard's stored records, of which the second may be empty,
+// and the names of its replicas.
+func Outliving(s *wire.Shard, h *wire.History, holderIsPositioned bool, replicas []string) *wire.History {
 	var r *stored
 	switch {
 	case h.Shard != "":
@@ -121,10 +124,10 @@ func Outliving(s *wire.Shard, h *wire.History, holderIsPositioned bool) *wire.Hi
 	default:
 		return nil
 	}
-	if r.Kind <= succession.Bare && s.Holder != "" { // It may be away at the next failover, and come back with a fork.
-		r.Remember(s.Holder)
+	if s.Holder != "" {
+		replicas = append(replicas, s.Holder)
 	}
-	r.Restore()
+	r.Restore(replicas)
 	r.payer = ""
 	return r.encode(s.Name, new(RecordRoom))
 }

@@ -126,10 +126,18 @@ func (t *Table) Intact(id lease.ShardID, holder *lease.Node) bool {
 	return s.Form != whole || t.Record(id).Intact(holder.Name, uint64(s.Token))
 }
 
-// DoubtFinalPositions is called when a loss of history is accepted. No position is final any more, since the lost history may have had later holders.
-func (t *Table) DoubtFinalPositions() {
+// DoubtRecords is called when a loss of history is accepted. The lost history may have had later holders, so each record is as one from a backup.
+func (t *Table) DoubtRecords() {
+	positioned := func(c lease.Candidate) bool { return t.Node(c.Node).Positioned }
 	for id := lease.ShardID(1); id <= t.LastShard(); id++ {
-		if t.Record(id).Final {
+		switch s, record := t.Shard(id), t.Record(id); {
+		case !t.KeepsThinRecords() && !record.Quorum.Set() && (record.Kind != succession.None || slices.ContainsFunc(s.Entries(), positioned)):
+			t.editRecord(id, func(r *stored) {
+				restarts := r.Restarts // They show whether the holder is intact.
+				r.Restore(t.ReplicasOf(s))
+				r.Restarts = restarts
+			})
+		case record.Final:
 			t.editRecord(id, func(r *stored) { r.Final = false })
 		}
 	}
@@ -239,7 +247,7 @@ func (t *Table) Reported(m *wire.Reported) {
 
 func (t *Table) takeReport(r *stored, holder string, news *wire.Reported_Shard, late bool) {
 	reading := readingOf(news.Kind, news.Epoch, news.Offset)
-	if late && (news.Occasion == wire.Reported_Shard_LEAVING || news.Occasion == wire.Reported_Shard_MEASURED) {
+	if late && (news.Occasion == wire.Reported_Shard_LEAVING || news.Occasion == wire.Reported_Shard_MEASURED || news.Occasion == wire.Reported_Shard_MISSED) {
 		return // The lease may have ended in a failure, and its successor may have been chosen without this.
 	}
 	switch news.Occasion {
@@ -248,23 +256,40 @@ func (t *Table) takeReport(r *stored, holder string, news *wire.Reported_Shard, 
 	case wire.Reported_Shard_LEAVING, wire.Reported_Shard_LEFT:
 		r.Leaves(news.Token, reading, late)
 	case wire.Reported_Shard_FINAL:
+		if !t.KeepsThinRecords() {
+			r.Concede(holder, news.Token, reading)
+		}
 		r.Stopped(holder, news.Token, reading, late)
 	case wire.Reported_Shard_UNMEASURED:
 		r.Unmeasurable(holder)
+	case wire.Reported_Shard_MISSED:
+		r.Missed = int(news.Offset)
 	case wire.Reported_Shard_MEASURED:
-		hasRoom := r.payer == holder || t.records.paidBy(holder) < t.Limits.Share
-		if !hasRoom && !r.Lasting() {
-			return
-		}
-		m := succession.Measurement{Reading: reading, ReadAt: news.ReadAt, MaxLag: news.MaxLag, IfNoneSince: news.GetIfNoneSince()}
-		if news.IfNoneSince != nil {
-			m.Quorum = new(quorumIn(news.Quorum))
-		}
-		r.Measured(holder, news.Token, m, t.Revision())
-		if hasRoom && holder != "" {
-			r.payer = holder
+		t.takeMeasurement(r, holder, news)
+		if !t.KeepsThinRecords() {
+			r.Reigns(news.Token, reading)
 		}
 	}
+}
+
+func (t *Table) takeMeasurement(r *stored, holder string, news *wire.Reported_Shard) {
+	hasRoom := t.hasRoom(r, holder)
+	if !hasRoom && !r.Lasting() {
+		return
+	}
+	m := succession.Measurement{Reading: readingOf(news.Kind, news.Epoch, news.Offset), ReadAt: news.ReadAt, MaxLag: news.MaxLag, IfNoneSince: news.GetIfNoneSince()}
+	if news.IfNoneSince != nil {
+		m.Quorum = new(quorumIn(news.Quorum))
+	}
+	r.Measured(holder, news.Token, m, t.Revision())
+	if hasRoom && holder != "" {
+		r.payer = holder
+	}
+}
+
+// hasRoom reports whether a node's share has room for the record, were that lasting.
+func (t *Table) hasRoom(r *stored, node string) bool {
+	return r.payer == node || t.records.paidBy(node) < t.Limits.Share
 }
 
 // prove is told that a replica follows the holder of a token or a later one, and reports whether that has ended the replica's mark.
@@ -359,20 +384,49 @@ func (t *Table) Remember(id lease.ShardID, n *lease.Node) {
 	}
 }
 
+// Outlast is called just before a shard loses its last entry, or a lease when it has none. The record would go with that, and a replica
+// that lags could then start alone and win. So it stays until the shard is retired.
+func (t *Table) Outlast(id lease.ShardID, n *lease.Node) {
+	if s := t.Shard(id); t.KeepsThinRecords() || s.Form == noRecord && !s.Format9 || s.Retired {
+		return
+	}
+	t.EditShard(id)
+	t.editRecord(id, func(r *stored) {
+		if r.Kind == succession.Bare {
+			r.Remember(n.Name)
+		}
+		if !r.Lasting() && r.Guards() && t.hasRoom(r, n.Name) {
+			r.Orphaned, r.payer = true, n.Name
+		}
+	})
+}
+
 // RecordEnd updates the record of a shard whose lease is about to end.
-func (t *Table) RecordEnd(id lease.ShardID, how lease.Ending) {
-	if s := t.Shard(id); s.Format9 || !simple(s) && !t.Record(id).Leaving.IsZero() {
+func (t *Table) RecordEnd(id lease.ShardID, holder *lease.Node, how lease.Ending) {
+	s := t.Shard(id)
+	// Only a holder that merely stops leaves its successor the max_lag. Whatever an operator or the balancer has asked for loses nothing.
+	if how == lease.HandedOver && s.Lasting && !t.KeepsThinRecords() && t.Gist(id).Bounded && (s.Successor != 0 || holder.Drained || s.Candidate(holder.ID) != nil) {
+		t.editRecord(id, func(r *stored) { r.Planned(uint64(s.Token)) })
+	}
+	if s.Format9 || !simple(s) && !t.Record(id).Leaving.IsZero() {
 		t.editRecord(id, func(r *stored) { r.Ended(how == lease.HandedOver) })
+	}
+	if len(s.Entries()) == 0 {
+		t.Outlast(id, holder)
 	}
 }
 
 // RecordGrant updates the record of a vacant shard that is about to be granted. choice is the command's Choice for the shard, or nil.
-func (t *Table) RecordGrant(id lease.ShardID, n *lease.Node, accepted bool, choice *wire.Choice) {
+// declared is the quorum that the winner declares, if the choice needs that.
+func (t *Table) RecordGrant(id lease.ShardID, n *lease.Node, accepted bool, choice *wire.Choice, declared succession.Quorum) {
 	s := t.Shard(id)
 	if choice == nil && !s.Format9 && (s.Form == noRecord || !accepted && (s.Form == flatSettled || t.Record(id).Settled())) {
 		return
 	}
-	g := succession.Grant{Winner: n.Name, Token: t.Revision(), Accepted: accepted, Chosen: choice != nil, Choice: DecodeChoice(choice)}
+	if !s.Lasting && t.records.paidBy(n.Name) >= t.Limits.Share {
+		declared = succession.Quorum{}
+	}
+	g := succession.Grant{Winner: n.Name, Token: t.Revision(), Accepted: accepted, Chosen: choice != nil, Choice: DecodeChoice(choice), Quorum: declared}
 	t.editRecord(id, func(r *stored) {
 		if g.Kind == succession.Bare || r.Kind == succession.Bare {
 			g.Replicas = t.ReplicasOf(s)
@@ -381,6 +435,9 @@ func (t *Table) RecordGrant(id lease.ShardID, n *lease.Node, accepted bool, choi
 		if g.MaxLag != nil && r.payer == "" {
 			r.payer = n.Name
 			r.Bounded = r.Bounded && (s.Lasting || t.records.paidBy(n.Name) < t.Limits.Share)
+		}
+		if g.Quorum.Set() && r.payer == "" {
+			r.payer = n.Name
 		}
 	})
 }

@@ -69,7 +69,7 @@ func (t *Table) apply(now mono.Instant, cmd *wire.Command) *pb.Answer {
 	case *wire.Command_AcceptLoss:
 		answer := t.AcceptLoss(now, k.AcceptLoss)
 		if answer.GetRefusal() == nil {
-			t.DoubtFinalPositions()
+			t.DoubtRecords()
 		}
 		return answer
 	case *wire.Command_RaiseRevision:

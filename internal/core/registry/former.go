@@ -264,12 +264,13 @@ func (t *Table) NoteUpgrade(to uint32) {
 	if t.Had(former.NarrowDates) && t.NodeCount() > 0 {
 		t.EditOrders().Upgraded = true
 	}
-	if !t.Had(former.RecordsOfFormat9) || former.IsFormer(wire.RulesAt(to)) {
-		return
-	}
-	// A vacant shard has kept no last token, and its next grant would pass for its first. The revision is no lower than any that it has had.
-	for id := lease.ShardID(1); id <= t.LastShard(); id++ {
-		if s := t.Shard(id); s.Token == 0 && !s.Unused() {
+	// A shard that fell vacant before version 10 has kept no last token, and its next grant would pass for its first. The revision is no
+	// lower than any that it has had. The entry that raises a cluster to version 10 passes over those whose nodes are all stopped.
+	ends := func(d former.Difference) bool { return t.Had(d) && !d.HeldUnder(wire.RulesAt(to)) }
+	toTen, toEleven := ends(former.RecordsOfFormat9), ends(former.ThinRecords)
+	for id := lease.ShardID(1); id <= t.LastShard() && (toTen || toEleven); id++ {
+		s := t.Shard(id)
+		if s.Token == 0 && (toTen && !s.Unused() || toEleven && s.LastToken() == 0 && !s.Absent() && !t.Record(id).Restored) {
 			t.EditShard(id).SetLastToken(lease.Token(t.Revision()))
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/records"
+	"tenure/internal/core/succession"
 	"tenure/internal/core/wire"
 )
 
@@ -69,7 +70,11 @@ func (t *Table) grant(now mono.Instant, id lease.ShardID, n *lease.Node, r lease
 	if t.UnderFormerRules() {
 		formerRules{t}.beforeGrant(id, n)
 	}
-	t.RecordGrant(id, n, s.Successor == n.ID && !s.HandedOver, choice)
+	var declared succession.Quorum
+	if choice.GetDeclared() {
+		declared = t.DeclaredBy(id, n.ID)
+	}
+	t.RecordGrant(id, n, s.Successor == n.ID && !s.HandedOver, choice, declared)
 	t.UnmarkLeft(id)
 	if !t.Paused(s) { // Otherwise the pin is needed again if the promotion fails.
 		t.Pin(id, nil)
@@ -120,7 +125,7 @@ func (t observer) LeaseEnding(id lease.ShardID, n *lease.Node, how lease.Ending)
 		s.Successor = 0 // The holder has handed nothing over to that node, so another replica may be further ahead.
 	}
 	t.noteVacancy(id, n, how)
-	t.RecordEnd(id, s.Ending)
+	t.RecordEnd(id, n, s.Ending)
 }
 
 // noteVacancy notes who held a shard whose lease is ending, and how the lease ended.

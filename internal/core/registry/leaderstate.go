@@ -6,7 +6,6 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/embargo"
-	"tenure/internal/core/index"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/orders"
@@ -29,13 +28,16 @@ type LeaderState struct {
 	backlog   backlog
 	evictions evictions
 
+	tookOfficeAt mono.Instant
+	doubted      doubted
+
 	overdueFrom   int // Where EndOverdue goes on...
 	endingOverdue int // ...and how many of its proposals are not yet applied.
 }
 
 // TakeOffice begins the LeaderState of a new term. That costs a step for each node, and none for a shard.
 func (t *Table) TakeOffice(now mono.Instant) *LeaderState {
-	o := &LeaderState{Table: t, reporting: map[lease.Token]int{}, backlog: newBacklog()}
+	o := &LeaderState{Table: t, reporting: map[lease.Token]int{}, backlog: newBacklog(), tookOfficeAt: now}
 	o.Failsafe = t.NewLeaderState()
 	o.LeaderState = t.BeginOffice(now, o.Failsafe, o.countProposal)
 	o.Failsafe.Begin(o.LeaderState)
@@ -52,16 +54,8 @@ func (o *LeaderState) countProposal(cmd *wire.Command, by int) {
 		o.evictions.proposed += by
 	case cmd.GetEndUnconfirmed() != nil:
 		o.endingOverdue += by
-	case cmd.GetReached() != nil:
-		o.measuring += by * len(cmd.GetReached().Shards)
 	case cmd.GetReported() != nil:
 		o.countReports(cmd.GetReported(), by)
-	case cmd.GetLearned() != nil:
-		for _, news := range cmd.GetLearned().Shards {
-			if news.Floor > 0 {
-				index.Count(o.reporting, lease.Token(news.Token), by)
-			}
-		}
 	}
 }
 

@@ -42,7 +42,7 @@ func (o *LeaderState) countReports(m *wire.Reported, by int) {
 	for _, news := range m.Shards {
 		switch news.Occasion {
 		case wire.Reported_Shard_LED:
-		case wire.Reported_Shard_MEASURED:
+		case wire.Reported_Shard_MEASURED, wire.Reported_Shard_MISSED:
 			o.measuring += by
 		default:
 			index.Count(o.reporting, lease.Token(news.Token), by)

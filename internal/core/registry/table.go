@@ -117,15 +117,18 @@ func (t *Table) Lease(shard string) *pb.Lease {
 	return lease.Describe(record)
 }
 
-// StrandedBy returns a node that has died and left the shard with no holder and no candidate, or nil. It is the same one until the shard changes.
+// StrandedBy returns a node that has died or stopped, and left the shard with no holder and no candidate, or nil. It is the same one until the shard changes.
 func (t *Table) StrandedBy(s *lease.Shard) *lease.Node {
 	if s.Token != 0 || len(s.Candidates) > 0 {
 		return nil
 	}
 	for _, c := range s.Kept() {
-		if n := t.Node(c.Node); n.CutShort && !t.Retired(s.Name) {
+		if n := t.Node(c.Node); Strands(n) && !t.Retired(s.Name) {
 			return n
 		}
 	}
 	return nil
 }
+
+// Strands reports whether a node's kept candidacies were meant to be led. They were not if it runs, and has stood again without them.
+func Strands(n *lease.Node) bool { return n.KeptCount > 0 && (n.CutShort || len(n.Stands) == 0) }

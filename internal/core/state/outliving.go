@@ -3,6 +3,8 @@ package state
 import (
 	"bytes"
 	"errors"
+	"maps"
+	"slices"
 	"strings"
 
 	"tenure/internal/core/keyspace"
@@ -20,7 +22,8 @@ func Outlives(key []byte) bool {
 // IsCallers reports whether such a record counts as a key in a backup.
 func IsCallers(key []byte) bool { return IsMetadata(key) || keyspace.IsKey(key) }
 
-// ScanOutliving visits every record that Outlives, until visit returns false. Of a node that is only its drain, and of a shard only its history.
+// ScanOutliving visits every record that Outlives, until visit returns false. Of a node that is only its drain, and of a shard only its history,
+// which names its replicas.
 func ScanOutliving(r Reader, visit func(key, record []byte) bool) error {
 	more := true
 	keep := func(key, record []byte) bool {
@@ -40,14 +43,37 @@ func ScanOutliving(r Reader, visit func(key, record []byte) bool) error {
 	if err != nil || !more {
 		return err
 	}
+	replicas, err := replicasOf(r, positioned)
+	if err != nil {
+		return err
+	}
 	var bad error
 	err = scan(r, shardPrefix, "", func(s *wire.Shard) bool {
 		key, stored := []byte(recordPrefix+s.Name), &wire.History{}
 		if bad = get(r, key, stored); bad != nil {
 			return false
 		}
-		history := records.Outliving(s, stored, positioned[s.Holder])
+		history := records.Outliving(s, stored, positioned[s.Holder], replicas[s.Name])
 		return history == nil || keep(key, wire.Encode(history)) && keep([]byte(shardPrefix+s.Name), wire.Encode(&wire.Shard{Name: s.Name, Retired: s.Retired}))
 	})
 	return errors.Join(err, bad)
+}
+
+// replicasOf returns, by shard, the nodes that stand for it or are kept for it. It spares a fleet that gives no positions the memory.
+func replicasOf(r Reader, positioned map[string]bool) (map[string][]string, error) {
+	replicas, needed := map[string][]string{}, slices.Contains(slices.Collect(maps.Values(positioned)), true)
+	err := scan(r, recordPrefix, "", func(*wire.History) bool {
+		needed = true
+		return false
+	})
+	if err != nil || !needed {
+		return nil, err
+	}
+	return replicas, scan(r, pagePrefix, "", func(page *wire.CandidacyPage) bool {
+		node := strings.Clone(page.Node)
+		for _, c := range page.Candidacies {
+			replicas[strings.Clone(c.Shard)] = append(replicas[c.Shard], node)
+		}
+		return true
+	})
 }

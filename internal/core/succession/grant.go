@@ -11,12 +11,14 @@ type Choice struct {
 	First bool
 	// MaxLag is the bound that the candidates ask for, if the winner's position is to be the first that it is measured from.
 	MaxLag *uint64
+	// Declared says that the quorum which the winner declares, if any, becomes the shard's.
+	Declared bool
 }
 
 // ChoiceOf returns the Choice to log for the offer that has won, or that an operator has forced, and whether the log needs it.
 // first becomes the Choice's First. allPaired says that every replica of the shard, live or not, is known to give epochs.
 func (v *Vacancy) ChoiceOf(o *Offer, forcedSuccessor, first, allPaired bool) (c Choice, needed bool) {
-	c = Choice{Reading: Reading{o.Position, v.kindAfter(o, forcedSuccessor, first || allPaired)}, Parted: v.Sure(o).Offset, First: first}
+	c = Choice{Reading: Reading{o.Position, v.kindAfter(o, forcedSuccessor, first || allPaired || len(v.Declared) > 0)}, Parted: v.Sure(o).Offset, First: first}
 	if o.Epoch > v.Ceiling {
 		c.Position = Position{} // The shard's tokens may never reach that epoch.
 	}
@@ -31,7 +33,8 @@ func (v *Vacancy) ChoiceOf(o *Offer, forcedSuccessor, first, allPaired bool) (c 
 	if v.Known.IsZero() {
 		c.MaxLag = v.Lag
 	}
-	return c, forcedSuccessor || c.Kind != v.Kind || c.Kind == Bare || c.MaxLag != nil || v.Unmeasured != "" || len(v.Marks) > 0
+	c.Declared = len(v.Declared) > 0 && c.Kind >= Ordered
+	return c, c.Declared || forcedSuccessor || c.Kind != v.Kind || c.Kind == Bare || c.MaxLag != nil || v.Unmeasured != "" || len(v.Marks) > 0
 }
 
 func (v *Vacancy) kindAfter(o *Offer, forcedSuccessor, maySwitch bool) Kind {
@@ -69,11 +72,13 @@ type Grant struct {
 	Accepted bool
 	// Replicas names the nodes that stand for the shard, or are kept for it. It is read only if the shard's kind will be Bare.
 	Replicas []string
+	// Quorum is the one that the winner declares. It is read only if the Choice says so.
+	Quorum Quorum
 }
 
 // Settled reports whether a grant with no Choice would leave the record as it is, as nearly all do.
 func (r *Record) Settled() bool {
-	return !r.Final && !r.Restored && r.Unmeasured == "" && r.Kind != Bare && len(r.Marks) == 0
+	return !r.Final && !r.Restored && !r.Orphaned && r.Missed == 0 && r.Unmeasured == "" && r.Kind != Bare && len(r.Marks) == 0
 }
 
 // Granted updates the record for a grant. It applies an accepted loss (line 8), and switches the shard to epochs if the choice says so.
@@ -98,7 +103,11 @@ func (r *Record) Granted(g Grant) {
 	if r.Unmeasured != "" && !r.Quorum.Set() { // The winner has all that the unmeasured holder has, and may yet fail its promotion.
 		r.raise(g.sure())
 	}
-	r.Final, r.Restored, r.Unmeasured = false, false, ""
+	r.Final, r.Restored, r.Orphaned, r.Unmeasured, r.Missed = false, false, false, "", 0
+	if g.Declared && g.Quorum.Set() { // The winner has every write so far, and confirms each later one under that quorum.
+		r.Quorum, r.QuorumSetAt, r.ReadAt, r.Restarts = g.Quorum, g.Token, g.Token-1, nil
+		r.raise(g.Position)
+	}
 	if g.Accepted {
 		r.accept(g)
 	}
@@ -114,7 +123,7 @@ func (g Grant) sure() Position {
 // accept makes the history of a forced successor the shard's. If that node then fails, no replica behind it can win, and any replica ahead of it may.
 func (r *Record) accept(g Grant) {
 	r.Prove(g.Winner, g.Token)
-	r.Known = g.Position
+	r.Known, r.Exact = g.Position, false
 	r.ReadAt, r.Restarts = g.Token, nil
 	if r.Kind < Ordered {
 		r.Quorum = Quorum{}

@@ -36,6 +36,12 @@ func (r *Record) ProvenTo(node string) uint64 {
 	return Whole
 }
 
+// Names reports whether the record has a mark for a replica, or remembers it.
+func (r *Record) Names(node string) bool {
+	_, found := r.findMark(node)
+	return found
+}
+
 // HasMark reports whether a replica is marked.
 func (r *Record) HasMark(node string) bool { return r.ProvenTo(node) != Whole }
 
@@ -69,7 +75,7 @@ func (r *Record) Prove(node string, token uint64) bool {
 
 // Remember keeps the name of a replica that the table is about to lose sight of. The replica may come back with writes that a later winner lacks.
 func (r *Record) Remember(node string) {
-	if _, found := r.findMark(node); !found && len(r.Marks) < maxNames {
+	if !r.Names(node) && len(r.Marks) < maxNames {
 		r.setMark(node, Whole)
 	}
 }
@@ -86,7 +92,7 @@ func (r *Record) setMark(node string, provenTo uint64) {
 // mark is called for a grant that bare numbers have decided. It marks each replica that may have writes which the winner lacks.
 func (r *Record) mark(g Grant) {
 	for _, node := range g.Replicas {
-		if _, found := r.findMark(node); !found {
+		if !r.Names(node) {
 			r.setMark(node, Whole)
 		}
 	}

@@ -3,7 +3,7 @@
 //
 //  1. A position is an epoch and an offset. The epoch is the last token that a replica's data holds (position.go).
 //  2. The highest offer wins. One that has had its tries is passed over only within a bound that somebody has set.
-//  3. The record has one known position, which only a holder's report raises (record.go).
+//  3. The record has one known position, which only a holder's report raises. Each holder that leads raises its epoch (record.go).
 //  4. The winner must reach that, or with a max_lag and no quorum be that near to it in the same epoch.
 //  5. A quorum says that every write which is confirmed beyond the known position is on k of n members.
 //  6. The winner then needs n-k+1 members, or all n, to answer that they can have no more than it has. A final position replaces this.
@@ -11,6 +11,8 @@
 //  8. An accepted loss makes the forced successor's position the known one (grant.go).
 //  9. A paused holder that has restarted, and left no final position, needs another replica to answer.
 //  10. A bare number counts only up to its replica's mark, and only a word ends a mark (marks.go).
+//  11. While the record has no quorum that can be trusted, all members of those that the candidacies declare must answer (unknown.go).
+//  12. After a restore or a loss of history, all replicas that the record names must answer, and bare numbers must agree.
 //
 // Lines 2, 4, 6, 7 and 9 are in rule.go. Who is asked, and how long a replica is waited for, is for package placement.
 // verify/models/choosing runs this package against replicas that have real logs.

@@ -9,10 +9,14 @@ type Record struct {
 	// Known is the position that the next holder must reach. It is Final if the last holder stopped there, until the next grant.
 	Known Position
 	Final bool
+	// Exact says that the known position was left by planned work, so that no max_lag applies to it. It lasts until the next measurement.
+	Exact bool
 	// Leaving is the last position that the holder gave while it was asked to give the shard up. It becomes known if the holder then leaves by plan.
 	Leaving Position
 	// Unmeasured names a holder that has stopped giving positions, and may have got anywhere.
 	Unmeasured string
+	// Missed is how many probes in a row the holder has left without a position. It is logged so that no election begins the count again.
+	Missed int
 
 	// MaxLag is the bound under which the known position was last measured, if Bounded. It outlasts the candidates that asked for it.
 	Bounded bool
@@ -28,8 +32,11 @@ type Record struct {
 	Marks    []Mark
 	MarkedAt uint64
 
-	// Restored says that the record came from a backup, and that the shard has not been granted since.
+	// Restored says that the record came from a backup, or has outlived an accepted loss of history, so that it may have missed failovers.
+	// That ends with the next grant, or when the holder shows that it still leads. Without a quorum, the marks name the replicas to wait for.
 	Restored bool
+	// Orphaned says that the shard's last node has left since its last grant, and that the record would keep some replica from winning.
+	Orphaned bool
 }
 
 // A Quorum says that each write which is confirmed beyond the known position is on so many of the members. The zero one says nothing.
@@ -59,11 +66,16 @@ type Restart struct {
 }
 
 // Lasting reports whether the record must outlast all of the shard's nodes. If it went with them, a replica that lags could start alone and win.
-func (r *Record) Lasting() bool { return r.Bounded || r.Quorum.Set() || r.Restored }
+func (r *Record) Lasting() bool { return r.Bounded || r.Quorum.Set() || r.Restored || r.Orphaned }
+
+// Guards reports whether the record, even with no quorum or bound, would keep some replica from winning.
+func (r *Record) Guards() bool {
+	return r.Final || !r.Known.IsZero() || r.Unmeasured != "" || r.Marked()
+}
 
 // Demands reports whether a node must offer its position before it may have the shard.
 func (r *Record) Demands() bool {
-	return r.Quorum.Set() || r.Unmeasured != "" || r.Bounded && !r.Known.IsZero()
+	return r.Quorum.Set() || r.Unmeasured != "" || r.Bounded && !r.Known.IsZero() || r.Restored && len(r.Marks) > 0
 }
 
 // Own returns the position that a holder's reading gives the shard, if it gives one. A holder has stored its token before any write,
@@ -117,7 +129,7 @@ func (r *Record) Measured(holder string, token uint64, m Measurement, revision u
 	}
 	r.adopt(m.Kind, p)
 	r.Prove(holder, r.MarkedAt)
-	r.Unmeasured = ""
+	r.Unmeasured, r.Missed, r.Exact = "", 0, false
 	switch {
 	case m.MaxLag != nil || r.Quorum.Set():
 		r.raise(p)
@@ -131,6 +143,26 @@ func (r *Record) Measured(holder string, token uint64, m Measurement, revision u
 	if r.Quorum.Set() && vouches {
 		r.ReadAt = max(r.ReadAt, m.ReadAt)
 		r.Restarts = slices.DeleteFunc(slices.Clone(r.Restarts), func(e Restart) bool { return e.Revision <= r.ReadAt })
+	}
+}
+
+// AwaitsReading reports whether the record has yet to hear that the holder of a token leads. A quorum keeps out earlier reigns by itself,
+// and needs to hear only of the first.
+func (r *Record) AwaitsReading(token uint64) bool {
+	if r.Quorum.Set() {
+		return r.Kind == Paired && r.Known.Epoch == 0
+	}
+	return r.Restored || r.Kind == Paired && r.Known.Epoch < token
+}
+
+// Reigns is told of a reading from a holder that leads. From then on no replica wins that lacks its token (line 3).
+func (r *Record) Reigns(token uint64, reading Reading) {
+	if _, ok := r.Own(reading, token); !ok {
+		return
+	}
+	if r.Restored = false; r.Kind == Paired {
+		r.raise(Position{Epoch: token})
+		r.Marks = nil
 	}
 }
 
@@ -176,11 +208,26 @@ func (r *Record) Stopped(holder string, token uint64, reading Reading, late bool
 	r.Unmeasured = ""
 }
 
+// Concede comes just before Stopped. A holder that was chosen within the max_lag may stop short of an earlier reign's offset, which no
+// replica will then ever reach. Its own last position takes that one's place.
+func (r *Record) Concede(holder string, token uint64, reading Reading) {
+	p, ok := r.Own(reading, token)
+	if ok && r.Bounded && !r.Final && !r.Exact && !r.Quorum.Set() && r.Kind != Paired && p.Below(r.Known) && p.Within(r.MaxLag, r.Known) && r.Intact(holder, token) {
+		r.Known = p
+	}
+}
+
 // Unmeasurable records that a holder may be writing, and gives no position.
 func (r *Record) Unmeasurable(holder string) {
 	if !r.Final {
 		r.Unmeasured = holder
 	}
+}
+
+// Planned is called just before a lease ends for planned work. A holder that was itself chosen within the max_lag may never have
+// reached the known position, and its successor then need not either.
+func (r *Record) Planned(token uint64) {
+	r.Exact = r.Final || r.Known.Epoch == token || !r.Leaving.IsZero() && r.Leaving.Offset >= r.Known.Offset
 }
 
 // Ended is called when a lease ends. Only a planned end raises the known position. What a failure may lose is bounded by a max_lag or a quorum.
@@ -220,7 +267,11 @@ func (r *Record) RestartedSince(node string, revision uint64) bool {
 	return slices.ContainsFunc(r.Restarts, func(e Restart) bool { return e.Node == node && e.Revision > revision })
 }
 
-// Restore makes the record into what a backup may keep of it. The cluster may have gone on after the backup, so no position is final.
-func (r *Record) Restore() {
+// Restore makes the record into what may be kept of it, if the cluster has gone on in a history that is lost. No position is final, and
+// any of the replicas may have led since.
+func (r *Record) Restore(replicas []string) {
 	r.Final, r.Leaving, r.Restarts, r.Restored = false, Position{}, nil, true
+	for i := 0; i < len(replicas) && !r.Quorum.Set(); i++ {
+		r.Remember(replicas[i])
+	}
 }

@@ -18,6 +18,8 @@ type Offer struct {
 	Restarted bool
 	// Suspect says that the record may have missed a failover which left this replica behind.
 	Suspect bool
+	// Foreign says that the replica's epoch is a token of another shard.
+	Foreign bool
 }
 
 // A Role says what may become of an offer.
@@ -41,6 +43,8 @@ type Vacancy struct {
 	Lag *uint64
 	// NeedsSecond says that a pause keeps the shard for a holder that has restarted, and that there are other replicas.
 	NeedsSecond bool
+	// Declared has the quorums that the candidacies declare, if the record has none that can be trusted.
+	Declared []Quorum
 }
 
 // An Obstacle is why an offer cannot win.
@@ -56,6 +60,8 @@ const (
 	Short          // The offer has not reached the known position.
 	NoQuorum       // Too few members have answered.
 	NoSecondAnswer // The replica may have lost writes, and no other replica has answered.
+	Absent         // A replica that the record cannot do without has not answered, or may be further.
+	Tokenless      // A replica has data and no token, and says that it may have more.
 	notFurthest    // Another offer can say why the shard waits.
 )
 
@@ -107,17 +113,26 @@ func (v *Vacancy) obstacleTo(o *Offer) (Obstacle, string) {
 		return notFurthest, ""
 	case short:
 		return Short, o.Node
-	case v.Quorum.Set() && !v.Final && !v.elects(o):
+	case v.final():
+		return NoObstacle, ""
+	case v.Quorum.Set() && !v.elects(o):
 		return NoQuorum, o.Node
-	case v.NeedsSecond && !v.Final && len(v.Offers) == 1:
+	case v.NeedsSecond && len(v.Offers) == 1:
 		return NoSecondAnswer, o.Node
 	}
-	return NoObstacle, ""
+	return v.unknownTo(o)
+}
+
+// final reports whether the last holder stopped at the known position. It did not if a replica has more of that epoch.
+func (v *Vacancy) final() bool {
+	return v.Final && !slices.ContainsFunc(v.Offers, func(o Offer) bool {
+		return o.Kind >= Ordered && o.Kind == v.Kind && o.Epoch == v.Known.Epoch && o.Offset > v.Known.Offset
+	})
 }
 
 // rivalAhead returns an offer that may have writes which this one lacks, or nil (line 2).
 func (v *Vacancy) rivalAhead(o *Offer) *Offer {
-	sure, whole := v.Sure(o), v.Final && v.Reaches(o)
+	sure, whole := v.Sure(o), v.Reaches(o) && v.final()
 	for i := range v.Offers {
 		rival := &v.Offers[i]
 		if rival == o || rival.Role == Unfit || !v.fits(rival) {
@@ -163,15 +178,28 @@ func (v *Vacancy) within(lag uint64, o *Offer) bool {
 func (v *Vacancy) elects(o *Offer) bool {
 	votes, unrestarted := 0, 0
 	for i := range v.Offers {
-		if voter := &v.Offers[i]; v.Quorum.Has(voter.Node) && v.fits(voter) && (voter == o || !v.Sure(o).Below(v.claim(voter.utmost()))) {
+		if voter := &v.Offers[i]; v.Quorum.Has(voter.Node) && v.vouches(voter, o) {
 			votes++
-			if !voter.Restarted {
+			if !voter.Restarted && !v.lacksToken(voter) {
 				unrestarted++
 			}
 		}
 	}
 	return Elects(len(v.Quorum.Members), v.Quorum.Copies, votes, unrestarted)
 }
+
+// vouches reports whether a voter's answer shows that it has no more than an offer.
+func (v *Vacancy) vouches(voter, o *Offer) bool {
+	return v.fits(voter) && !v.tokenless(voter) && (voter == o || !v.Sure(o).Below(v.claim(voter.utmost())))
+}
+
+// lacksToken reports whether a replica has no token, though the shard has been led. It may have been emptied without a word.
+func (v *Vacancy) lacksToken(o *Offer) bool {
+	return o.Kind == Paired && o.Epoch == 0 && v.Known.Epoch > 0
+}
+
+// tokenless reports whether such a replica has data. That may be the shard's latest, from which only the token has been deleted.
+func (v *Vacancy) tokenless(o *Offer) bool { return v.lacksToken(o) && o.Offset > 0 }
 
 // utmost is the furthest that the replica may be.
 func (o *Offer) utmost() Position {
@@ -185,7 +213,7 @@ func Elects(members, copies, votes, unrestarted int) bool {
 
 // HasEveryWrite reports whether a winner is known to lack nothing that was confirmed, so that no other replica need be waited for.
 func (v *Vacancy) HasEveryWrite(o *Offer) bool {
-	return v.Reaches(o) && (v.Final || v.Quorum.Set())
+	return v.Reaches(o) && (v.Quorum.Set() || v.final())
 }
 
 // Sure returns how much of the shard's history an offer is known to have, in the terms in which this vacancy compares offers.
@@ -193,7 +221,7 @@ func (v *Vacancy) Sure(o *Offer) Position {
 	switch {
 	case v.byEpochs():
 		return o.Position
-	case o.Suspect && o.Kind == Bare:
+	case o.Kind == Bare && (o.Suspect || v.Restored && v.offersDiffer()): // A failover that the record has missed may have left it on a fork.
 		return Position{}
 	}
 	return Position{Offset: v.Proven(o.Node, o.Reading)}
@@ -234,7 +262,7 @@ func (r *Record) Fits(reading Reading, ceiling uint64) bool {
 	return r.Kind != Paired && (reading.Kind == Ordered || !r.Quorum.Set())
 }
 
-func (v *Vacancy) fits(o *Offer) bool { return v.Fits(o.Reading, v.Ceiling) }
+func (v *Vacancy) fits(o *Offer) bool { return !o.Foreign && v.Fits(o.Reading, v.Ceiling) }
 
 // outnumberedBy returns an offer that does not fit, if the shard must wait because of such offers. Usually
 // they count as declines. But if they are the majority, or the shard has had no lease here, it is more
@@ -247,7 +275,7 @@ func (v *Vacancy) outnumberedBy() (misfit *Offer) {
 			count++
 		}
 	}
-	if v.Fresh || 2*count > len(v.Offers) {
+	if v.Fresh || slices.ContainsFunc(v.Offers, func(o Offer) bool { return o.Foreign }) || 2*count > len(v.Offers) {
 		return misfit
 	}
 	return nil

@@ -89,6 +89,8 @@ const (
 	Reported_Shard_UNMEASURED Reported_Shard_Occasion = 4
 	// It has given the shard up by plan, and had got at least this far.
 	Reported_Shard_LEFT Reported_Shard_Occasion = 5
+	// It runs, and has given no position for as many probes in a row as the offset says.
+	Reported_Shard_MISSED Reported_Shard_Occasion = 6
 )
 
 // Enum value maps for Reported_Shard_Occasion.
@@ -100,6 +102,7 @@ var (
 		3: "FINAL",
 		4: "UNMEASURED",
 		5: "LEFT",
+		6: "MISSED",
 	}
 	Reported_Shard_Occasion_value = map[string]int32{
 		"LED":        0,
@@ -108,6 +111,7 @@ var (
 		"FINAL":      3,
 		"UNMEASURED": 4,
 		"LEFT":       5,
+		"MISSED":     6,
 	}
 )
 
@@ -159,6 +163,9 @@ type History struct {
 	Restored      bool                   `protobuf:"varint,17,opt,name=restored,proto3" json:"restored,omitempty"`
 	// The node to whose share of the table it counts, if it keeps its shard there.
 	Payer         string `protobuf:"bytes,18,opt,name=payer,proto3" json:"payer,omitempty"`
+	Exact         bool   `protobuf:"varint,19,opt,name=exact,proto3" json:"exact,omitempty"`
+	Missed        uint32 `protobuf:"varint,20,opt,name=missed,proto3" json:"missed,omitempty"`
+	Orphaned      bool   `protobuf:"varint,21,opt,name=orphaned,proto3" json:"orphaned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +319,27 @@ func (x *History) GetPayer() string {
 	return ""
 }
 
+func (x *History) GetExact() bool {
+	if x != nil {
+		return x.Exact
+	}
+	return false
+}
+
+func (x *History) GetMissed() uint32 {
+	if x != nil {
+		return x.Missed
+	}
+	return 0
+}
+
+func (x *History) GetOrphaned() bool {
+	if x != nil {
+		return x.Orphaned
+	}
+	return false
+}
+
 // Reported has what one node has said as the holder of some shards.
 type Reported struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -384,15 +412,17 @@ func (x *Reported) GetProvenAt() uint64 {
 
 // A Choice is a succession.Choice. A grant that would change no record has none.
 type Choice struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Kind          PositionKind           `protobuf:"varint,2,opt,name=kind,proto3,enum=tenure.wire.PositionKind" json:"kind,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Offset        uint64                 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
-	Parted        uint64                 `protobuf:"varint,5,opt,name=parted,proto3" json:"parted,omitempty"`
-	Covered       []string               `protobuf:"bytes,6,rep,name=covered,proto3" json:"covered,omitempty"`
-	First         bool                   `protobuf:"varint,7,opt,name=first,proto3" json:"first,omitempty"`
-	MaxLag        *uint64                `protobuf:"varint,8,opt,name=max_lag,json=maxLag,proto3,oneof" json:"max_lag,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Shard   string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Kind    PositionKind           `protobuf:"varint,2,opt,name=kind,proto3,enum=tenure.wire.PositionKind" json:"kind,omitempty"`
+	Epoch   uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Offset  uint64                 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	Parted  uint64                 `protobuf:"varint,5,opt,name=parted,proto3" json:"parted,omitempty"`
+	Covered []string               `protobuf:"bytes,6,rep,name=covered,proto3" json:"covered,omitempty"`
+	First   bool                   `protobuf:"varint,7,opt,name=first,proto3" json:"first,omitempty"`
+	MaxLag  *uint64                `protobuf:"varint,8,opt,name=max_lag,json=maxLag,proto3,oneof" json:"max_lag,omitempty"`
+	// The quorum that the winner's candidacy declares becomes the shard's.
+	Declared      bool `protobuf:"varint,9,opt,name=declared,proto3" json:"declared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +511,13 @@ func (x *Choice) GetMaxLag() uint64 {
 		return *x.MaxLag
 	}
 	return 0
+}
+
+func (x *Choice) GetDeclared() bool {
+	if x != nil {
+		return x.Declared
+	}
+	return false
 }
 
 // Policies is the one record of those that are in force.
@@ -767,7 +804,7 @@ var File_wire_succession_proto protoreflect.FileDescriptor
 
 const file_wire_succession_proto_rawDesc = "" +
 	"\n" +
-	"\x15wire/succession.proto\x12\vtenure.wire\x1a\x1atenure/v1/succession.proto\"\xe7\x05\n" +
+	"\x15wire/succession.proto\x12\vtenure.wire\x1a\x1atenure/v1/succession.proto\"\xb1\x06\n" +
 	"\aHistory\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.tenure.wire.PositionKindR\x04kind\x12\x1f\n" +
@@ -789,7 +826,10 @@ const file_wire_succession_proto_rawDesc = "" +
 	"\x05marks\x18\x0f \x03(\v2\x19.tenure.wire.History.MarkR\x05marks\x12\x1b\n" +
 	"\tmarked_at\x18\x10 \x01(\x04R\bmarkedAt\x12\x1a\n" +
 	"\brestored\x18\x11 \x01(\bR\brestored\x12\x14\n" +
-	"\x05payer\x18\x12 \x01(\tR\x05payer\x1aJ\n" +
+	"\x05payer\x18\x12 \x01(\tR\x05payer\x12\x14\n" +
+	"\x05exact\x18\x13 \x01(\bR\x05exact\x12\x16\n" +
+	"\x06missed\x18\x14 \x01(\rR\x06missed\x12\x1a\n" +
+	"\borphaned\x18\x15 \x01(\bR\borphaned\x1aJ\n" +
 	"\x04Mark\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\tproven_to\x18\x02 \x01(\x04H\x00R\bprovenTo\x88\x01\x01B\f\n" +
@@ -799,12 +839,12 @@ const file_wire_succession_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevisionB\n" +
 	"\n" +
-	"\b_max_lag\"\xd9\x04\n" +
+	"\b_max_lag\"\xe5\x04\n" +
 	"\bReported\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x123\n" +
 	"\x06shards\x18\x02 \x03(\v2\x1b.tenure.wire.Reported.ShardR\x06shards\x12\x16\n" +
 	"\x06proven\x18\x03 \x03(\tR\x06proven\x12\x1b\n" +
-	"\tproven_at\x18\x04 \x01(\x04R\bprovenAt\x1a\xce\x03\n" +
+	"\tproven_at\x18\x04 \x01(\x04R\bprovenAt\x1a\xda\x03\n" +
 	"\x05Shard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12@\n" +
@@ -816,7 +856,7 @@ const file_wire_succession_proto_rawDesc = "" +
 	"\amax_lag\x18\b \x01(\x04H\x00R\x06maxLag\x88\x01\x01\x12'\n" +
 	"\rif_none_since\x18\t \x01(\x04H\x01R\vifNoneSince\x88\x01\x01\x12)\n" +
 	"\x06quorum\x18\n" +
-	" \x01(\v2\x11.tenure.v1.QuorumR\x06quorum\"S\n" +
+	" \x01(\v2\x11.tenure.v1.QuorumR\x06quorum\"_\n" +
 	"\bOccasion\x12\a\n" +
 	"\x03LED\x10\x00\x12\f\n" +
 	"\bMEASURED\x10\x01\x12\v\n" +
@@ -824,10 +864,12 @@ const file_wire_succession_proto_rawDesc = "" +
 	"\x05FINAL\x10\x03\x12\x0e\n" +
 	"\n" +
 	"UNMEASURED\x10\x04\x12\b\n" +
-	"\x04LEFT\x10\x05B\n" +
+	"\x04LEFT\x10\x05\x12\n" +
+	"\n" +
+	"\x06MISSED\x10\x06B\n" +
 	"\n" +
 	"\b_max_lagB\x10\n" +
-	"\x0e_if_none_since\"\xed\x01\n" +
+	"\x0e_if_none_since\"\x89\x02\n" +
 	"\x06Choice\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.tenure.wire.PositionKindR\x04kind\x12\x14\n" +
@@ -836,7 +878,8 @@ const file_wire_succession_proto_rawDesc = "" +
 	"\x06parted\x18\x05 \x01(\x04R\x06parted\x12\x18\n" +
 	"\acovered\x18\x06 \x03(\tR\acovered\x12\x14\n" +
 	"\x05first\x18\a \x01(\bR\x05first\x12\x1c\n" +
-	"\amax_lag\x18\b \x01(\x04H\x00R\x06maxLag\x88\x01\x01B\n" +
+	"\amax_lag\x18\b \x01(\x04H\x00R\x06maxLag\x88\x01\x01\x12\x1a\n" +
+	"\bdeclared\x18\t \x01(\bR\bdeclaredB\n" +
 	"\n" +
 	"\b_max_lag\"U\n" +
 	"\bPolicies\x12-\n" +

@@ -33,6 +33,8 @@ const (
 var introduced = map[protoreflect.FullName]uint32{
 	"tenure.v1.RegisterRequest.name_lock": 11,
 	"tenure.v1.Candidacy.quorum":          11,
+	"tenure.wire.Choice.declared":         11,
+	"tenure.wire.Reported.Shard.MISSED":   11,
 }
 
 // Build returns the versions of this build.

@@ -46,6 +46,9 @@ func In(s *pb.StatusResponse) (problems []string) {
 		}
 		problems = append(problems, problem)
 	}
+	if s.Risks == nil && s.Leases > 0 {
+		problems = append(problems, "the leader is new, and has yet to count the shards that are at risk")
+	}
 	return slices.Concat(problems, OfFailsafe(s.Failsafe), Among(s.Risks))
 }
 

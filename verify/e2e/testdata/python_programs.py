@@ -294,7 +294,7 @@ def epochs_and_quorums() -> None:
     assert "quorum" not in lease()
     a.set_quorums({"s": Quorum(["a", "b", "c"], 2)}, timeout=None)
     assert lease()["quorum"] == {"members": ["a", "b", "c"], "copies": 2}
-    refused("INVALID", lambda: a.set_quorum("s", ["a", "stranger"], 1, timeout=None))
+    refused("INVALID", lambda: a.set_quorum("s", ["a", "a"], 1, timeout=None))
     refused("STALE_TOKEN", lambda: b.set_quorum("s"))
     b.follows("s", token, timeout=None)
 

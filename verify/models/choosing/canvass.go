@@ -170,8 +170,9 @@ func (s *Setting) judge(w *World, v *succession.Vacancy, winner int) string {
 // mustBeLed is the property of liveness. A willing replica has the log that the known position describes, or is near enough in that
 // reign, and has all the writes of those that are spent. Under a quorum, enough members that are willing have not restarted, or all
 // are willing. With bare numbers, none is marked. That replica is sure of its offset, and has all that any which is unsure may have.
+// Once the shard is known to have been led, an empty replica counts as restarted, and under a quorum none has data without a token.
 func (s *Setting) mustBeLed(w *World, v *succession.Vacancy) bool {
-	var willing Set
+	var willing, blank Set
 	var doubted Log
 	for i := range v.Offers {
 		o := &v.Offers[i]
@@ -182,6 +183,14 @@ func (s *Setting) mustBeLed(w *World, v *succession.Vacancy) bool {
 		if marked || !w.record.Fits(o.Reading, uint64(w.token)) || o.Role == succession.Excluded || v.NeedsSecond {
 			return false
 		}
+		if lacksToken := o.Kind == succession.Paired && o.Epoch == 0 && w.record.Known.Epoch > 0; lacksToken && o.Offset > 0 && (w.record.Quorum.Set() || o.Unsure > 0) {
+			return false
+		} else if lacksToken {
+			blank |= only(replicaOf(o))
+		}
+		if w.record.Restored && s.unknownAfterARestore(w, v, o) {
+			return false
+		}
 		if _, most := w.bounds(replicaOf(o)); o.Unsure > 0 {
 			doubted |= most
 		}
@@ -190,10 +199,16 @@ func (s *Setting) mustBeLed(w *World, v *succession.Vacancy) bool {
 		}
 	}
 	q := w.claim
-	enough := (willing&q.Members&^w.restarted).size() > q.Members.size()-int(q.Copies) || willing&q.Members == q.Members
+	enough := (willing&q.Members&^w.restarted&^blank).size() > q.Members.size()-int(q.Copies) || willing&q.Members == q.Members
 	return (enough || w.record.Final) && slices.ContainsFunc(v.Offers, func(o succession.Offer) bool {
 		log := w.logs[replicaOf(&o)]
 		near := s.MaxLag != nil && log.within(w.known) && w.epoch(log) == w.epoch(w.known) && (w.known&^log).length() <= int(*s.MaxLag)
 		return o.Role == succession.Willing && o.Unsure == 0 && doubted.within(log) && uint64(w.epoch(log)) >= w.record.Known.Epoch && (w.known.within(log) || near)
 	})
+}
+
+// unknownAfterARestore reports whether a replica is missing that may have led since the backup, or an offer is a bare number that differs from another.
+func (s *Setting) unknownAfterARestore(w *World, v *succession.Vacancy, o *succession.Offer) bool {
+	differs := func(other succession.Offer) bool { return other.Offset != o.Offset }
+	return !w.record.Quorum.Set() && len(v.Offers) < replicas || o.Kind == succession.Bare && slices.ContainsFunc(v.Offers, differs)
 }

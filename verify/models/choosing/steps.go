@@ -230,7 +230,7 @@ func (s *Setting) mishaps(w *World, r int, do doer) {
 func (s *Setting) restores(w *World, do doer) {
 	do(Step{what: "Tenure is backed up", who: -1}, w.left.Restores > 0 && !w.backup.taken, func(w *World) {
 		w.backup, w.backedUp = backup{true, w.lost | w.reading.lost, w.token, w.left.Readings, w.claim, w.owed, w.measured, w.known}, w.record
-		w.backedUp.Restore()
+		w.backedUp.Restore(names[:])
 	})
 	b := w.backup
 	sameQuorum := !s.Changes || b.readings == w.left.Readings && b.claim == w.claim || s.Flaw == RestoreAcrossAChange

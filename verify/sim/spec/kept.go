@@ -109,10 +109,13 @@ func (s *Spec) endUnconfirmed(cmd *wire.Command) {
 	}
 }
 
-// stranded reports whether a shard is rightly said to have been left with nobody by a node that died.
+// stranded reports whether a shard is rightly said to have been left with nobody by a node that died or stopped, and stands for nothing.
 func (s *state) stranded(l *pb.Lease) bool {
 	return s.retired[l.Shard] == 0 && !s.hasCandidates(l.Shard) && slices.ContainsFunc(s.cutShort, func(c candidacy) bool {
 		_, known := s.nodes[c.node]
+		for other := range s.unfit {
+			known = known && other.node != c.node
+		}
 		return known && c.shard == l.Shard && strings.Contains(l.WhyUnled, "since "+c.node+" has died")
 	})
 }

@@ -84,6 +84,7 @@ func (s *Spec) Commit(at time.Duration, cmd *wire.Command) {
 		s.commitCall(at, call, len(grants) > 0, cmd.NoRoom)
 	}
 	s.followQuorums(cmd)
+	s.followOrphans()
 	s.checkCandidacies(cmd)
 }
 
@@ -295,6 +296,7 @@ func (s *Spec) stand(p process, r *pb.StandRequest) outcome {
 	st.nodes[p.name] = n
 	for c := range st.unfit {
 		if r.WithdrawAll && c.node == p.name {
+			st.cutShort = append(slices.Clip(st.cutShort), c)
 			st.withdraw(c)
 		}
 	}
@@ -309,7 +311,10 @@ func (s *Spec) stand(p process, r *pb.StandRequest) outcome {
 			delete(st.leftBy, c.Shard)
 		}
 	}
-	st.cutShort = slices.DeleteFunc(slices.Clone(st.cutShort), func(c candidacy) bool { return c.node == p.name })
+	st.cutShort = slices.DeleteFunc(slices.Clone(st.cutShort), func(c candidacy) bool {
+		_, stands := st.unfit[c]
+		return stands
+	})
 	return outcome{true, succeeded}
 }
 
@@ -497,7 +502,8 @@ func (s *Spec) move(r *pb.MoveRequest) outcome {
 		return refusedAs(pb.Reason_NOT_FOUND)
 	case st.retired[r.Shard] != 0:
 		return refusedAs(pb.Reason_INVALID)
-	case since(r.IfNoneSince, st.movedAt[r.Shard]), since(r.IfNoneSince, st.pausedAt(r.Shard)):
+	case since(r.IfNoneSince, st.movedAt[r.Shard]), since(r.IfNoneSince, st.pausedAt(r.Shard)),
+		r.GetAcceptLoss() && since(r.IfNoneSince, l.token) && !s.table.KeepsThinRecords():
 		if next := st.successors[r.Shard]; next == r.Node || next == "" && holds {
 			return outcome{allows: succeeded}
 		}

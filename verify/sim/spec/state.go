@@ -31,7 +31,7 @@ type state struct {
 	advice
 	keyspace *keyspace // Replaced, and never changed.
 
-	// The candidacies that ended with an incarnation, of the nodes that have not stood or withdrawn since. States share it, so it is never modified.
+	// The candidacies that ended with an incarnation or an orderly stop, and have not begun again. States share it, so it is never modified.
 	cutShort []candidacy
 }
 
@@ -294,7 +294,7 @@ func (s *state) hasCandidates(shard string) bool {
 
 func (s *state) inUse(shard string) bool {
 	_, leased := s.leases[shard]
-	return leased || s.hasCandidates(shard) || s.leftBy[shard] != "" || s.pinned[shard] != "" || s.quorums[shard].copies > 0
+	return leased || s.hasCandidates(shard) || s.leftBy[shard] != "" || s.pinned[shard] != "" || s.quorums[shard].copies > 0 || s.orphaned[shard]
 }
 
 func (s *state) describe(shard string) *pb.Lease {
@@ -385,7 +385,7 @@ func (s *state) listNodes(r *pb.ListNodesRequest) *pb.ListNodesResponse {
 // withoutExplanation leaves out the leader's opinion of a shard.
 func withoutExplanation(l *pb.Lease) *pb.Lease {
 	if l = proto.CloneOf(l); l != nil {
-		l.Candidates, l.WhyUnled, l.MaxLag, l.KnownPosition = nil, "", nil, 0
+		l.Candidates, l.Stopped, l.WhyUnled, l.MaxLag, l.KnownPosition = nil, nil, "", nil, 0
 		l.KnownEpoch, l.Quorum, l.WhyAtRisk, l.WhyDegraded = 0, nil, "", ""
 		l.LastHolder, l.Failover, l.Unknown = "", nil, false
 		l.Promoting, l.HolderExpected, l.RestoredAgo = false, false, nil

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
+	tables "tenure/internal/core/lease"
 	"tenure/internal/core/wire"
 )
 
@@ -19,6 +20,7 @@ type advice struct {
 	policies   map[string]bool // By prefix: whether its numbers are ordered.
 	policiesAt uint64
 	quorums    map[string]quorum
+	orphaned   map[string]bool // The shards that their positions or marks keep in use, by the table's word.
 }
 
 type quorum struct {
@@ -72,6 +74,17 @@ func (s *Spec) followQuorums(cmd *wire.Command) {
 	}
 }
 
+// followOrphans takes the table's word for which records outlast their shards' nodes.
+func (s *Spec) followOrphans() {
+	var orphaned map[string]bool
+	for id := tables.ShardID(1); id <= s.table.LastShard(); id++ {
+		if s.table.Shard(id).Lasting && s.table.Record(id).Orphaned {
+			orphaned = with(orphaned, s.table.Shard(id).Name, true)
+		}
+	}
+	s.latest().orphaned = orphaned
+}
+
 func (s *Spec) quorumInTable(shard string) quorum {
 	r := s.table.Record(s.table.ShardNamed(shard))
 	return quorum{strings.Join(r.Quorum.Members, ","), r.Quorum.Copies, r.QuorumSetAt}
@@ -87,6 +100,9 @@ func (s *Spec) wonAsForcedSuccessor(shard string) bool {
 func (s *state) answersQuorum(p process, r *pb.QuorumRequest, reason pb.Reason) bool {
 	date, done := r.GetIfNoneSince(), true
 	for _, each := range r.Shards {
+		if fenced := s.fence(p, each.Shard, each.Token); r.Node != "" && fenced != 0 {
+			return reason == fenced
+		}
 		has := s.quorums[each.Shard]
 		outdated := has.setAt > date
 		if outdated && has == quorumOf(each.Quorum, has.setAt) {
@@ -104,8 +120,6 @@ func (s *state) answersQuorum(p process, r *pb.QuorumRequest, reason pb.Reason) 
 		case reason == pb.Reason_CONFLICT && (!s.current(l.by) || l.revoked), reason == pb.Reason_INVALID && stranger:
 			return true
 		case (reason == pb.Reason_CONFLICT || reason == pb.Reason_INVALID) && l.token != 0 && each.Quorum != nil: // The holder's reading may not do.
-			return true
-		case reason != 0 && r.Node != "" && reason == s.fence(p, each.Shard, each.Token):
 			return true
 		}
 	}

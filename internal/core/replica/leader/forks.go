@@ -59,6 +59,7 @@ func (d *dispatcher) soundAlarm(c *pb.Call, seen uint64) {
 	}
 	d.ahead++
 	if d.leaderState.Bar(c, seen) {
+		d.leaderState.RevokeLapsed(d.now(), c.Within())
 		d.Env.Note(slog.LevelError, "a node was told of history that the cluster has not reached or has parted from, and is barred",
 			"node", node, "seen", seen, "revision", d.leaderState.Revision())
 	}
@@ -74,5 +75,6 @@ func (d *dispatcher) acceptLoss(c *requests.Call) {
 		d.Requests.Refuse(c, refusal)
 		return
 	}
+	d.leaderState.RevokeLapsed(d.now(), nil)
 	d.proposals.add(d.leaderState, c, cmd)
 }

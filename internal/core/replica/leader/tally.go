@@ -38,7 +38,7 @@ type tally struct {
 	silent    []*pb.Fleet_Silent // The shortest silence first, since an old one is seldom news.
 }
 
-// stranded sums up the shards whose candidates have all died. The chooser has no vacancy for those.
+// stranded sums up the shards whose candidates have all died or stopped. The chooser has no vacancy for those.
 type stranded struct {
 	count int
 	some  []lease.ShardID
@@ -69,7 +69,7 @@ func (t *tally) tick(now mono.Instant, leaderState *registry.LeaderState) {
 		if n.Name != "" { // Otherwise it has been forgotten.
 			t.count(now, n, leaderState.Live(now, n))
 		}
-		if n.CutShort {
+		if registry.Strands(n) {
 			t.stranded.add(n, leaderState)
 			work += len(n.KeptStands()) / shardsToANode
 		}

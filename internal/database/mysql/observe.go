@@ -13,7 +13,7 @@ import (
 func (d *driver) Observe(ctx context.Context, quorum client.Quorum) (seen database.Observation, err error) {
 	err = d.visit(ctx, func(v *visit) error {
 		var h history
-		if seen, h = d.observe(v, quorum); seen.Data == database.Led && d.owns(seen) && h.gap == nil {
+		if seen, h = d.observe(v, database.Act{Purpose: database.ToStand, Quorum: quorum}); seen.Data == database.Led && d.owns(seen) && h.gap == nil {
 			v.confine()
 			v.forgive(errLockWait) // A backup is under way, and the next observation tries again.
 		}
@@ -28,7 +28,7 @@ func (d *driver) owns(seen database.Observation) bool {
 
 // admit returns the history that the guard has admitted an act on.
 func (d *driver) admit(v *visit, act database.Act) (history, error) {
-	seen, h := d.observe(v, act.Quorum)
+	seen, h := d.observe(v, act)
 	if v.err != nil {
 		return h, v.err
 	}
@@ -36,7 +36,7 @@ func (d *driver) admit(v *visit, act database.Act) (history, error) {
 }
 
 // observe also keeps a standby that cannot stand for its acknowledgements from giving more, and has the cluster told if it has dropped some.
-func (d *driver) observe(v *visit, quorum client.Quorum) (seen database.Observation, h history) {
+func (d *driver) observe(v *visit, act database.Act) (seen database.Observation, h history) {
 	d.alone(v, d.reading, func() {
 		file, place := v.logEnd()
 		h = v.history()
@@ -60,7 +60,10 @@ func (d *driver) observe(v *visit, quorum client.Quorum) (seen database.Observat
 	if owned := d.owns(seen); owned && seen.Fork != nil || !owned && d.followed.Load() != 0 {
 		d.mute(v)
 	}
-	if seen.Flaw = v.flaw(h, quorum); v.err != nil {
+	if act.Purpose != database.ToRead && act.Purpose != database.ToDemote { // A failover waits for those, and no setting bars them.
+		seen.Flaw = v.flaw(h, act.Quorum)
+	}
+	if v.err != nil {
 		return database.Observation{}, h
 	}
 	return seen, h
@@ -80,7 +83,7 @@ func (v *visit) doubtSinceRestart(h history) error {
 func (d *driver) PrepareRebuild(ctx context.Context, holder database.Holder) (env []string, err error) {
 	act := database.Act{Purpose: database.ToRebuild, Token: holder.Token}
 	err = d.visit(ctx, func(v *visit) error {
-		seen, _ := d.observe(v, client.Quorum{})
+		seen, _ := d.observe(v, act)
 		dir := v.row("SELECT @@datadir AS dir")["dir"]
 		switch {
 		case v.err != nil:

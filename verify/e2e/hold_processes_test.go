@@ -49,7 +49,8 @@ func TestARestartedHoldUndoesAPromotionThatItsPredecessorBegan(t *testing.T) {
 func TestNoSessionOutlivesTheKillOfItsServer(t *testing.T) {
 	t.Parallel()
 	const script = `echo $$ >a.pid; until [ -e busy ]; do sleep 0.05; done
-		for _ in $(seq 150); do setsid sleep 600 & echo $! >>sessions; done; touch begun; wait`
+		for _ in $(seq 150); do setsid sleep 600 & echo $! >>sessions; done
+		for _ in $(seq 20); do sleep 600 & done; touch begun; wait`
 	for name, test := range map[string]struct {
 		pids  string
 		fault fault
@@ -69,7 +70,7 @@ func TestNoSessionOutlivesTheKillOfItsServer(t *testing.T) {
 			p.touch("busy")
 			p.comes("begun")
 			if name != "hold is killed" { // Nobody may be left to look for them.
-				eventually(t, "the watchdog to tie them", func() bool { return watchdogsFiles(a) > 2*150 })
+				eventually(t, "the watchdog to tie them", func() bool { return watchdogsFiles(a) > 2*170 }) // The last 20 allow for its other files.
 			}
 			checks := p.count("checks")
 			eventually(t, "more checks", func() bool { return name != "the hook names them all" || p.count("checks") > checks+1 })

@@ -199,7 +199,7 @@ func TestADatabaseIsDemotedAndKilledWithNoFreeFile(t *testing.T) {
 		}
 	}
 	if useUp(); !db.named.oldest().runs() || db.isGone() {
-		t.Error("it is taken for dead")
+		t.Fatal("it is taken for dead")
 	}
 	if _, taken := takePost(db.mark(keeping), nil); taken {
 		t.Error("a post that could not be tried is taken for free")

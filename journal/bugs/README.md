@@ -646,7 +646,6 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [haproxy-file-loses-the-primary](haproxy-file-loses-the-primary.md) | the shipped HAProxy file closed a sound primary's connections, and missed a new address | fixed |
 | [writers-reach-a-standby](writers-reach-a-standby.md) | the health port and the shipped HAProxy file sent writers to standbys | fixed |
 | [pids-miss-the-database](pids-miss-the-database.md) | if --pids named only a wrapper, only that was killed | fixed |
-| [pg-busy-session-outlives-the-kill](pg-busy-session-outlives-the-kill.md) | a busy session outlived the kill of its server, and committed after the successor | fixed |
 | [failed-pids-hook-proves-a-death](failed-pids-hook-proves-a-death.md) | after a restart in a promotion, the end of the old processes passed for the database's | fixed |
 | [killed-promotion-counts-as-answered](killed-promotion-counts-as-answered.md) | a promote hook whose command was killed counted as having failed by itself | fixed |
 | [unreadable-process-counts-as-dead](unreadable-process-counts-as-dead.md) | a hold with no free file took its primary for dead, and neither demoted nor killed it | fixed |
@@ -655,6 +654,7 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [redis-counts-a-stranger](redis-counts-a-stranger.md) | `WAIT` counts a replica that is no member of the quorum | fixed |
 | [redis-image-of-the-last-mark](redis-image-of-the-last-mark.md) | a Redis primary on an image of its last half second offers more than it has | open |
 | [handed-on-promotion](handed-on-promotion.md) | work that a promote hook has handed on can take effect beside the next primary | open; narrowed, and no cure from outside the database |
+| [pg-busy-session-outlives-the-kill](pg-busy-session-outlives-the-kill.md) | a busy session outlived the kill of its server, and committed after the successor | fixed, unless the watchdog fails too |
 | [paused-machine-leads-again](paused-machine-leads-again.md) | a primary whose machine was paused wakes beside its successor | open; no cure from outside the database |
 | [stopped-database-loses-its-tail](stopped-database-loses-its-tail.md) | a planned handover loses the last writes of a database that gives no position once it is demoted | fixed |
 | [election-forgets-failed-tokens](election-forgets-failed-tokens.md) | after an election, a failed promotion's token passes for a reign | open |

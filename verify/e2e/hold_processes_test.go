@@ -8,10 +8,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
 
+	"tenure/internal/process/procstat"
 	"tenure/verify/known"
 )
 
@@ -201,4 +204,26 @@ func TestIdleConnectionsTakeFewOfAHoldsFiles(t *testing.T) {
 		t.Errorf("it has %d files open", len(files))
 	}
 	neverPrinted(t, a, "too many open files")
+}
+
+// The kernel kills only what the watchdog has tied, and that is frozen by the time that the session begins.
+func TestASessionThatBeginsWhileTheWatchdogIsFrozenIsKilledToo(t *testing.T) {
+	p := newPair(t)
+	bug := known.Bug(t, "pg-busy-session-outlives-the-kill")
+	cmd := exec.Command("sh", "-c", `echo $$ >a.pid; until [ -e busy ]; do sleep 0.05; done; setsid sleep 600 >/dev/null 2>&1 & echo $! >session; touch begun; wait`)
+	cmd.Dir = p.dir
+	start(t, cmd)
+	a := p.node("a", "--pids", "cat a.pid", "--ttl=60s")
+	a.prints("msg=leading")
+	both := withWatchdog(p, a)
+	eventually(t, "the watchdog to stand still", func() bool { return statusHas(both[1], "(stopped)") })
+	p.touch("busy")
+	p.comes("begun")
+	for _, pid := range slices.Backward(both) {
+		syscall.Kill(pid, syscall.SIGKILL)
+	}
+	p.processesEnd("a.pid")
+	if session := must(strconv.Atoi(strings.TrimSpace(string(must(os.ReadFile(p.path("session"))))))); procstat.Runs(session, 0) {
+		bug.Errorf("the session has outlived its server")
+	}
 }

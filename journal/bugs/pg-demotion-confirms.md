@@ -23,4 +23,4 @@ The gate covered the start of a reign, and nothing covered its end.
 
 ## Under the driver
 
-The driver stops every session until the postmaster has told them all to end, and stops them all before it kills any. `TestAcceptanceADemotionConfirmsNoRetry` has 30 waiting commits with a retry behind each. A postmaster that somebody else kills or stops still ends the waits one by one, which is [pg-cancelled-commit](pg-cancelled-commit.md).
+The driver stops every session until the postmaster has told them all to end, and stops them all before it kills any. `TestAcceptanceADemotionConfirmsNoRetry` has 30 waiting commits with a retry behind each, and failed in one run of three without that. A postmaster that somebody else kills or stops still ends the waits one by one, which is [pg-cancelled-commit](pg-cancelled-commit.md).

@@ -73,7 +73,7 @@ In three alternating rounds of three moves, on three cores of a crowded machine,
 | story | under the driver |
 |---|---|
 | old-copy, renamed-data, former-primary, archive-mode, lower-setting, full-house, outsider (as another database), and sealing-needs-sql (a reader, a pause, savepoints, serializable) | a test in `internal/database/postgres` |
-| sealing-needs-sql (a locked catalog) | [open](../bugs/pg-locked-catalog.md) |
+| sealing-needs-sql (a locked catalog) | [fixed later](../bugs/pg-locked-catalog.md) |
 | confirms-an-unsafe-row | narrowed to what PostgreSQL does anyway: HAProxy sends nobody to a new primary until a standby has its token, or for 5 s |
 | primary-cannot-commit | The check writes, so a hung disk should fail it; that was not tried. A primary that is cut off from its standbys alone keeps its lease. |
 | half-rewound, drained-standby | The servers' rule decides. A replica that is being rebuilt counts as down. |

@@ -23,7 +23,11 @@ const waiting = "exists (select from pg_stat_activity where wait_event = 'SyncRe
 
 // begin runs a statement in the background.
 func (r *replica) begin(statement string) (*pgx.Conn, chan error) {
-	conn, ended, over := r.connect(), make(chan error, 1), make(chan struct{})
+	return r.beginOn(r.connect(), statement)
+}
+
+func (r *replica) beginOn(conn *pgx.Conn, statement string) (*pgx.Conn, chan error) {
+	ended, over := make(chan error, 1), make(chan struct{})
 	ctx, cancel := context.WithCancel(r.ctx)
 	go func() {
 		defer close(over)
@@ -152,13 +156,17 @@ func TestAcceptanceADemotionConfirmsNoRetry(t *testing.T) {
 	a.exec("create unique index on t (id)")
 	a.cutOff(b, c)
 	var retries []chan error
+	var older []*pgx.Conn // The postmaster signals the newest session first.
+	for range 30 {
+		older = append(older, a.connect())
+	}
 	for id := range 30 {
 		insert := fmt.Sprintf("insert into t values (%d) on conflict do nothing", id)
 		a.begin(insert)
 		a.await(fmt.Sprint("(select count(*) from pg_stat_activity where wait_event = 'SyncRep') > ", id))
 	}
 	for id := range 30 {
-		_, ended := a.begin(fmt.Sprintf("insert into t values (%d) on conflict do nothing", id))
+		_, ended := a.beginOn(older[id], fmt.Sprintf("insert into t values (%d) on conflict do nothing", id))
 		retries = append(retries, ended)
 	}
 	a.await("(select count(*) from pg_stat_activity where wait_event_type = 'Lock') = 30")

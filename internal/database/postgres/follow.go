@@ -293,7 +293,7 @@ func (d *driver) awaitStream(ctx context.Context, p *primary, holder client.Rout
 		if mark == 0 && sent > p.history.began() {
 			mark = sent
 		}
-		if err != nil || mark != 0 && flushed >= mark || time.Since(diagnosed) < time.Second {
+		if err != nil || mark != 0 && flushed >= mark || time.Since(diagnosed) < moment {
 			return mark != 0 && flushed >= mark, err
 		}
 		diagnosed = time.Now()

@@ -66,7 +66,7 @@ func (d *driver) admit(ctx context.Context, conn session, flaw error, act databa
 func (d *driver) visit(ctx context.Context, quorum client.Quorum, do func(conn session, flaw error) error) error {
 	greeting, giveUp := context.WithCancel(ctx)
 	defer giveUp()
-	defer time.AfterFunc(time.Second, func() {
+	defer time.AfterFunc(moment, func() {
 		_ = until(greeting, func() (bool, error) { return d.server.isStarved(), nil }) // Otherwise the visit is over.
 		giveUp()
 	}).Stop()

@@ -274,7 +274,7 @@ func (d *driver) Demote(ctx context.Context) error {
 
 // checkOwnPrimary is for one that we have not promoted. It may be another shard's. One that cannot be seen to be so is stopped.
 func (d *driver) checkOwnPrimary(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	ctx, cancel := context.WithTimeout(ctx, moment)
 	defer cancel()
 	if _, err := d.admit(ctx, d.pool, nil, database.Act{Purpose: database.ToDemote}); errors.Is(err, database.ErrOtherShard) {
 		return err

@@ -80,7 +80,7 @@ func (s *server) hasReceipt() bool {
 func (s *server) isStarved() bool {
 	receipt := s.seal()
 	noted, err := os.Stat(s.path(receipt + ".end"))
-	return receipt != "" && err == nil && time.Since(noted.ModTime()).Abs() > time.Second && s.postmaster() != 0
+	return receipt != "" && err == nil && time.Since(noted.ModTime()).Abs() > moment && s.postmaster() != 0
 }
 
 // awaitSeal is given a session, if the server takes any, with which to clear recovery's way.

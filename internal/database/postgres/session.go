@@ -57,6 +57,9 @@ func (l login) conninfo() string { return strings.Join(l.keywords.assignments(),
 
 const applicationName = "tenure hold"
 
+// moment is how long a sound server may need to answer or to connect, before we look for a reason why it has not.
+const moment = time.Second
+
 // config overrides whatever an administrator may have set for all roles, and that would stop our statements.
 func (l login) config() (*pgxpool.Config, error) {
 	config, err := pgxpool.ParseConfig(l.conninfo())
@@ -69,7 +72,7 @@ func (l login) config() (*pgxpool.Config, error) {
 	maps.Copy(c.RuntimeParams, settings{
 		"application_name": applicationName, "search_path": "pg_catalog", "client_encoding": "UTF8", "standard_conforming_strings": "on",
 		"default_transaction_isolation": "read committed", "default_transaction_read_only": "off", "statement_timeout": "0", "idle_session_timeout": "0",
-		"lock_timeout": "1s", // A standby keeps the locks of a primary that has died.
+		"lock_timeout": moment.String(), // A standby keeps the locks of a primary that has died.
 	})
 	c.LookupFunc = func(_ context.Context, host string) ([]string, error) { return []string{host}, nil }
 	c.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {

@@ -151,7 +151,7 @@ func (r *walReader) next() (found record, err error) {
 	}
 	var header [unsafe.Sizeof(recordHeader{})]byte
 	var sum uint32
-	start, length := r.at, decode[uint32](rest)
+	start, length := r.at, decode[recordHeader](rest).length
 	if length < uint32(len(header)) {
 		return found, errNoRecord
 	}

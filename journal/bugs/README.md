@@ -62,6 +62,7 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [starved-hold](starved-hold.md) | hundreds of databases on too few cores starve their own `hold` | open |
 | [mariadb-cancelled-commit](mariadb-cancelled-commit.md) | a `KILL` makes MariaDB confirm a commit that no standby has | open, narrowed |
 | [mariadb-crash-in-ddl-bars-a-start](mariadb-crash-in-ddl-bars-a-start.md) | a MariaDB primary that crashes with DDL logged behind a waiting commit does not start | open, narrowed |
+| [mariadb-retry-confirms-a-lost-row](mariadb-retry-confirms-a-lost-row.md) | a new MariaDB primary answers a retry by a row that only it has | open |
 | [mariadb-needs-a-rebuild](mariadb-needs-a-rebuild.md) | a MariaDB that is killed in its promotion has forked by its token | open |
 | [stay-costs-an-election](stay-costs-an-election.md) | a transfer to the sitting leader costs an election after one that failed | open |
 

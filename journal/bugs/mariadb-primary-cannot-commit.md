@@ -8,6 +8,6 @@
 | Commits that waited for a standby used up `max_connections`, so no standby could end the wait. The check then failed too, and the sound primary was killed. | [The gate](mariadb-cancelled-commit.md) keeps room for standbys. Checks have connections of their own, and a full house is only busy. |
 | One reader on a standby held up an `ALTER`, and so the failover, for as long as it liked. | A vacancy ends the sessions that hold an applier up. A reading that makes no progress gives the rest as unsure. |
 
-**Cost.** A failover or a move can end a backup that has locked a standby. A server that hangs on a frozen volume is found, but the kernel may not let it die.
+**Cost.** A failover or a move can end a backup that has locked a standby.
 
 **Tests.** "a cancel waits while commits do" and "a reader holds no failover up" of `TestMariaDB` in `internal/database/mysql`. The disks need a mount, and were tried only with the tester's scripts.

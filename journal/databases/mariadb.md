@@ -40,6 +40,10 @@ A standby's own statements go to a second domain, where they stop no applier. Th
 
 Two guesses were wrong. A session is in no process list while it runs `init_connect`, so a promotion ends sessions twice. And a restored server's binary log said nothing of what it lacked, so the driver gives it a state.
 
+On a machine with a load of over 150, the median of six moves rose from 0.26 to 0.50 s, and that of five crashes from 0.16 to 0.24 s. Readings and demotions were then spared the look at the settings, which was not measured.
+
+One fault run had DDL in one GTID domain, and updates of the same table in others. A standby's parallel workers then waited for one another for good, on a metadata lock and the order of commits. MariaDB requires domains to be independent, and the driver does not notice this.
+
 ## Smaller choices
 
 - A server skips events that have its own `server_id`, so a former primary on an old disk would silently lack its own later writes. A rollback also lets two transactions have one GTID. A random id at each change of role cures both, and spares the user a setting.

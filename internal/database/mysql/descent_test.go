@@ -232,6 +232,7 @@ func dumpMovesNothing(a, b, c *replica) {
 	a.admin("DROP TABLE tenure.epoch", "CREATE TABLE tenure.epoch (id INT PRIMARY KEY, token BIGINT UNSIGNED, readings BIGINT UNSIGNED, shard BLOB)")
 	a.must(a.exec("INSERT INTO tenure.epoch VALUES (1, 3, 0, ?)", shard))
 	known := a.position(false)
+	b.await("token = 3 AND readings = 1 FROM tenure.epoch")
 	if p, behind := b.position(false), c.position(true); p != known || p.Epoch != 5 || p.Offset <= behind.Offset {
 		b.t.Fatalf("the primary is at %v, and the standbys at %v and %v", known, p, behind)
 	}

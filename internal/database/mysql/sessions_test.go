@@ -236,3 +236,16 @@ func replacedMachineConfirmsNothing(a, b, c *replica) {
 	a.awaitStatement("%semi-sync%")
 	b.awaitRows(1)
 }
+
+func retryWaitsForAStandby(a, b, c *replica) {
+	bug := known.Bug(a.t, "mariadb-retry-confirms-a-lost-row")
+	c.position(true)
+	b.admin("STOP SLAVE", "SET GLOBAL rpl_semi_sync_slave_enabled = 0", "START SLAVE") // Its answer is lost.
+	go a.exec("INSERT INTO app.written VALUES (2)")
+	b.awaitRows(2)
+	a.kill()
+	b.lead(6)
+	if _, err := b.login("app", "").ExecContext(b.ctx(), "INSERT IGNORE INTO app.written VALUES (2)"); err == nil {
+		bug.Errorf("a row that only the new primary has was confirmed")
+	}
+}

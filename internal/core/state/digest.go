@@ -1,7 +1,8 @@
 package state
 
 import (
-	"hash/crc32"
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -30,8 +31,6 @@ var digested = []struct {
 // A facts appends the part of a record that a digest covers. A record with no such part does not count, as that of a vacant shard.
 type facts func(to, record []byte) []byte
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
 // Digest hashes a slice of the state, which must not change meanwhile. The slice begins at a key, and has about so many bytes.
 // The next slice begins at next, which is empty after the last.
 func Digest(r Reader, from string, bytes int) (digest *wire.Digest, next string, err error) {
@@ -42,7 +41,8 @@ func Digest(r Reader, from string, bytes int) (digest *wire.Digest, next string,
 	// Two histories can reach one index, and are another matter (package lineage).
 	history, _, err := r.Get(markKey(lineage.Mark{Index: head.Applied.GetIndex()}))
 	digest = &wire.Digest{Index: head.Applied.GetIndex(), History: history, Version: wire.Version, From: []byte(from)}
-	digest.Sum = crc32.Checksum(protowire.AppendVarint(nil, head.Revision), castagnoli)
+	hash := sha256.New() // The store's files have a CRC. With one here too, damage that passed the first would pass the second.
+	hash.Write(protowire.AppendVarint(nil, head.Revision))
 	var covered []byte
 	for _, part := range digested {
 		if err != nil || next != "" {
@@ -56,12 +56,13 @@ func Digest(r Reader, from string, bytes int) (digest *wire.Digest, next string,
 				next = string(key)
 			default:
 				covered = protowire.AppendBytes(protowire.AppendVarint(covered, uint64(len(covered))), key)
-				digest.Sum = crc32.Update(digest.Sum, castagnoli, covered)
+				hash.Write(covered)
 				bytes -= len(covered)
 			}
 			return next == ""
 		})
 	}
+	digest.Sum = binary.BigEndian.Uint32(hash.Sum(nil))
 	return digest, next, err
 }
 

@@ -86,7 +86,7 @@ func New(now mono.Instant, opts Options, disk Disk) *Replica {
 	r.requests.MinTTL = cmp.Or(opts.MinTTL, pb.MinTTL)
 	if r.raft != nil {
 		r.election = election.New(env, r.peers, r.raft, r.life, r.disks)
-		r.comparer = comparison.New(env, r.peers, r.state, opts.CompareEvery)
+		r.comparer = comparison.New(env, r.peers, r.state, opts.CompareEvery, disk.Identity.Copied)
 	}
 	r.post = &leader.Post{
 		Env: env, Peers: r.peers, Raft: r.raft, State: r.state, Disks: r.disks, Election: r.election, Requests: r.requests, Comparer: r.comparer,
@@ -127,6 +127,7 @@ func (r *Replica) compare() {
 		r.life.Condemn(verdict)
 		r.standDown()
 	}
+	r.life.SetCopied(r.comparer.Copied())
 }
 
 func (r *Replica) tickRaft(gap time.Duration) {

@@ -12,6 +12,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
+	"tenure/internal/core/replica/comparison"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
 	"tenure/internal/storage/disk"
@@ -36,6 +37,8 @@ type aside struct {
 func (a aside) heldBy(r state.Reader) (bool, error) {
 	switch {
 	case !a.surveyed:
+		return false, nil
+	case strings.Contains(a.Reason, comparison.Verdict), a.Reason == reasonLost: // The same entries need not have left the same data.
 		return false, nil
 	case a.last != nil:
 		return state.Includes(r, a.last)
@@ -195,10 +198,12 @@ func (d *Dir) SurveyAgain() {
 	d.asides.Store(&asides)
 }
 
+const reasonLost = "the reason has been lost"
+
 func (d *dirFiles) readNote(name string) *wire.AsideNote {
 	note := new(wire.AsideNote)
 	if err := d.disk.ReadMessage(d.path(name, noteFile), note); err != nil {
-		return &wire.AsideNote{Reason: "the reason has been lost"}
+		return &wire.AsideNote{Reason: reasonLost}
 	}
 	return note
 }

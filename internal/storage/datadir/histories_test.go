@@ -112,7 +112,7 @@ func TestWhateverItsHistoryAnAsideGoesJustWhenTheClusterHoldsIt(t *testing.T) {
 			if lost := []string{logDir, stateDir, identityFile, noteFile, "", "", ""}[r.IntN(7)]; lost != "" {
 				must(t, dir.Close())
 				must(t, d.FS.RemoveAll(d.FS.PathJoin("dir", a.directory, lost)))
-				if a.damaged = lost == stateDir; lost == logDir {
+				if a.damaged = lost == stateDir || lost == noteFile; lost == logDir {
 					a.history = applied
 				}
 				dir = open(t, d, "dir")

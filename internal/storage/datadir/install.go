@@ -20,15 +20,20 @@ var ErrUnusable = errors.New("the snapshot is unusable")
 func (d *Dir) Install(staged string) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if err := d.install(staged); err != nil {
+	if err := d.install(staged, true); err != nil {
 		return fmt.Errorf("install a state: %w", err)
 	}
 	return nil
 }
 
-func (d *Dir) install(staged string) error {
+func (d *Dir) install(staged string, fetched bool) error {
 	if err := d.prepare(staged, d.Log(), reachOf(d.Store())); err != nil {
 		return err
+	}
+	if fetched {
+		if err := d.noteCopy(); err != nil {
+			return err
+		}
 	}
 	if err := d.closeStore(); err != nil {
 		return err
@@ -41,6 +46,21 @@ func (d *Dir) install(staged string) error {
 		return err
 	}
 	return d.openState()
+}
+
+// noteCopy records in the identity that the state is another server's, before it is. Package comparison says when that ceases to matter.
+// It changes nothing else there, since the log may not be open.
+func (d *Dir) noteCopy() error {
+	file, err := d.readIdentity(dataDir)
+	if err != nil {
+		return err
+	}
+	file.Identity.Copied = true
+	if err := d.writeIdentity(d.path(dataDir), file); err != nil {
+		return err
+	}
+	d.identity.Store(file.Identity)
+	return nil
 }
 
 // prepare checks a staged store, and brings it at least as far as the outgoing one. It deletes a staged store that is unusable.
@@ -148,6 +168,9 @@ func (d *Dir) Mend(fetch func(dir string, minIndex uint64) (staged string, err e
 	if err := d.prepare(staged, log, outgoing); err != nil {
 		return err
 	}
+	if err := d.noteCopy(); err != nil {
+		return err
+	}
 	return d.disk.Move(staged, d.path(dataDir, incomingDir))
 }
 
@@ -197,7 +220,7 @@ func (d *Dir) Found(write func(state.Writer) error) error {
 		err = errors.Join(s.Update(write), s.Close())
 	}
 	if err == nil {
-		err = d.install(staged)
+		err = d.install(staged, false)
 	}
 	if bad := disk.BadSector(err); strings.HasPrefix(bad, d.path(seedDir)) || strings.HasPrefix(bad, staged) {
 		err = fmt.Errorf("%w: %v", ErrUnusable, err)

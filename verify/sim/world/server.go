@@ -95,7 +95,7 @@ func (w *World) foundAt(version uint32, names ...string) {
 			panic(err)
 		}
 		founded.applied = must(state.Head(founded)).Applied
-		h.install(founded)
+		h.install(founded, false)
 	}
 }
 

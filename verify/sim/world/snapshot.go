@@ -3,6 +3,8 @@ package world
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/replica"
 )
@@ -50,7 +52,7 @@ func (h *host) chunkArrived() {
 		h.fetchChunk()
 		return
 	case h.stopAskedAt == 0 && h.replica.Wants(h.Clock(), d.state.applied.Index):
-		h.install(d.state)
+		h.install(d.state, true)
 		return
 	}
 	h.download = nil
@@ -58,13 +60,15 @@ func (h *host) chunkArrived() {
 }
 
 // install starts a new replica on the given state. Sessions stay open.
-func (h *host) install(s *store) {
+func (h *host) install(s *store, fetched bool) {
 	h.logf("installs a state at %d", s.applied.Index)
 	if h.flush(); h.host != h {
 		return
 	}
 	h.close()
 	h.disk.install(s)
+	h.disk.Identity = proto.CloneOf(h.disk.Identity)
+	h.disk.Identity.Copied = fetched
 	h.w.stored(h.Server, s)
 	disk := h.disk.load()
 	disk.Trust = h.replica.Trust()

@@ -3,7 +3,8 @@
 //
 // From time to time the leader's gossip names an entry and a key. Each server that comes to that entry has its host hash a slice of the
 // stored state from that key on, off the loop, and gossips the digest. The next slice begins where that one ended, so in turn they cover
-// the whole state. Nothing of this is logged or stored, and a server that misses a round loses only that round.
+// the whole state. Nothing of this is logged, and a server that misses a round loses only that round. A state that was fetched counts
+// against no other until it has been compared itself (copies.go).
 package comparison
 
 import (
@@ -36,6 +37,9 @@ const (
 	reportedFor = time.Hour
 )
 
+// Verdict begins the reason for which a server gives up a state that differs.
+const Verdict = "its state differs from that of a majority"
+
 // A Comparer is one server's part.
 type Comparer struct {
 	env   *effects.Env
@@ -53,12 +57,19 @@ type Comparer struct {
 	ownAt mono.Instant
 	next  string
 
+	compared spans // The part of the state for which this server is a witness.
+	disputed bool  // The rest has differed from a witness.
+
 	differed map[string]mono.Instant // When each server's digest last differed from ours, by name.
 }
 
 // New takes zero for the default period.
-func New(env *effects.Env, p *peers.Table, s *applier.Applier, every time.Duration) *Comparer {
-	return &Comparer{env: env, peers: p, state: s, every: cmp.Or(every, defaultEvery), differed: map[string]mono.Instant{}}
+func New(env *effects.Env, p *peers.Table, s *applier.Applier, every time.Duration, copied bool) *Comparer {
+	c := &Comparer{env: env, peers: p, state: s, every: cmp.Or(every, defaultEvery), differed: map[string]mono.Instant{}}
+	if !copied {
+		c.compared = spans{everyKey}
+	}
+	return c
 }
 
 // Lead orders the next digest when that is due, but not during the term's first period, when a failover may be under way.
@@ -114,11 +125,17 @@ func (c *Comparer) Tick() (verdict string) {
 		c.env.Out.Digest = c.order
 	}
 	maps.DeleteFunc(c.differed, func(_ string, at mono.Instant) bool { return c.env.Since(at) > reportedFor })
-	// The others must have heard our digest first, since it is they who will report it.
-	if c.own == nil || c.env.Since(c.ownAt) < 4*timing.Gossip {
+	if c.own == nil {
 		return ""
 	}
 	config := c.state.Members.Config()
+	if !c.compared.cover(c.slice()) && c.seconded(config) {
+		c.compared = c.compared.with(c.slice())
+	}
+	// The others must have heard our digest first, since it is they who will report it.
+	if c.env.Since(c.ownAt) < 4*timing.Gossip {
+		return ""
+	}
 	for _, s := range config.Servers {
 		theirs := c.digestOf(s.Id)
 		if theirs == nil || theirs.Sum == c.own.Sum {
@@ -128,9 +145,10 @@ func (c *Comparer) Tick() (verdict string) {
 			c.env.Note(slog.LevelError, "another server's state differs from this one's", "server", s.Name, "entry", theirs.Index, "from", fmt.Sprintf("%q", theirs.From))
 		}
 		c.differed[s.Name] = c.env.Now
-		agrees := func(id uint64) bool { d := c.digestOf(id); return d != nil && d.Sum == theirs.Sum }
+		c.disputed = c.disputed || c.own.Copied && !theirs.Copied
+		agrees := func(id uint64) bool { return testifies(c.digestOf(id), theirs.Sum) }
 		if membership.IsQuorum(config, agrees) { // Two majorities meet, so one always stays.
-			return fmt.Sprintf("its state differs from that of a majority at entry %d, in the records from %q on", theirs.Index, theirs.From)
+			return fmt.Sprintf("%s at entry %d, in the records from %q on", Verdict, theirs.Index, theirs.From)
 		}
 	}
 	return ""
@@ -151,6 +169,8 @@ func (c *Comparer) digestOf(id uint64) *wire.Digest {
 // Digested takes what state.Digest has returned.
 func (c *Comparer) Digested(d *wire.Digest, next string) {
 	c.own, c.ownAt, c.next = d, c.env.Now, next
+	d.Copied = !c.compared.cover(c.slice())
+	d.Disputed = c.disputed && c.Copied()
 }
 
 // Differed returns the names of the servers whose states have lately differed from this one's. The Comparer may be nil.

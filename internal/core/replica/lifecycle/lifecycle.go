@@ -46,6 +46,8 @@ type Life struct {
 	markerVouches bool
 	// The ids of the volume that it is on, and of the one on which it last had a seat. They differ only if both are known.
 	volume, seatedOn uint64
+	// Its state was fetched, and has yet to be compared with a second server's.
+	copied bool
 
 	led      bool // It has known a leader.
 	bootedAt mono.Instant
@@ -104,7 +106,7 @@ func New(env *effects.Env, others *peers.Table, raft *consensus.Node, state *app
 	}
 	l := &Life{
 		lifeStage: lifeStage{env: env, peers: others, raft: raft, state: state, self: opts.Self},
-		disks:     disks, markerVouches: opts.MarkerVouches, bootedAt: env.Now,
+		disks:     disks, markerVouches: opts.MarkerVouches, bootedAt: env.Now, copied: identity.Copied,
 		marks: map[uint64]*wire.HighWater{}, confirmers: map[uint64]bool{}, standing: opts.Trust.standing, opening: opening{adriftSince: mono.Never, dueSince: mono.Never},
 		risk: risk{always: opts.BareMajority, once: opts.Trust.riskAccepted, electableAt: env.Now}, savedConfig: identity.Configuration, savedHint: identity.CommitHint,
 	}
@@ -363,8 +365,11 @@ func (l *Life) Tick() {
 	l.noteAwaited()
 }
 
+// SetCopied takes the word of package comparison, for the next save.
+func (l *Life) SetCopied(copied bool) { l.copied = copied }
+
 func (l *Life) save() {
-	identity := &wire.Identity{Id: l.env.ID, Configuration: l.peers.Known(), Retired: l.stage == pb.Description_RETIRED, CommitHint: l.savedHint, Volume: l.seatedOn}
+	identity := &wire.Identity{Id: l.env.ID, Configuration: l.peers.Known(), Retired: l.stage == pb.Description_RETIRED, CommitHint: l.savedHint, Volume: l.seatedOn, Copied: l.copied}
 	for _, id := range slices.Sorted(maps.Keys(l.marks)) {
 		mark := l.marks[id]
 		identity.HighWater = append(identity.HighWater, &wire.HighWater{Server: id, Term: mark.Term, Voted: mark.Voted, Index: mark.Index, Seated: mark.Seated})

@@ -57,13 +57,14 @@ func (l *Life) orderSnapshot(index uint64) {
 	}
 }
 
-// rankSources puts the best first. It spares the leader if it can, and then the links between zones.
+// rankSources puts the best first. It shuns a copy that has differed from a witness, spares the leader if it can, and then the links between zones.
 // Equally good sources are dealt out to the newcomers in turn. All go by the configuration's order, so
 // they choose differently without a word between them.
 func (l *Life) rankSources(sources []*pb.Server, leader uint64) {
 	cost := func(s *pb.Server) (cost int) {
-		slow := time.Duration(l.peers.Get(s.Id).Gossip.DelayNanos) > timing.Stall
-		for _, bad := range []bool{slow, s.Id == leader, s.Zone != l.self.Zone} {
+		g := l.peers.Get(s.Id).Gossip
+		slow := time.Duration(g.DelayNanos) > timing.Stall
+		for _, bad := range []bool{g.Digest.GetDisputed(), slow, s.Id == leader, s.Zone != l.self.Zone} {
 			cost <<= 1
 			if bad {
 				cost++

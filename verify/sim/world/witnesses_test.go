@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tenure/internal/core/membership"
 )
 
 func (s story) holdsTampered(server *Server) bool {
@@ -54,4 +56,27 @@ func TestACopyThatHasBeenComparedIsAWitness(t *testing.T) {
 	id := wrong.ID()
 	s.tamper(wrong, "wrong")
 	s.await("the damage to be found", 10*time.Second, func() bool { return wrong.ID() != id })
+}
+
+func TestNoWorkingVoterGivesWayToACopyOfADamagedState(t *testing.T) {
+	t.Parallel()
+	for _, damaged := range []bool{false, true} {
+		s := newStory(t)
+		s.Run(time.Second)
+		sound, wrong := s.Leader(), s.followers()[0]
+		if damaged {
+			s.tamper(wrong, "wrong")
+			s.Server("s4").disk.rolledBack = true // So that the ledger lets the copy give up its id too.
+		}
+		began := s.now
+		s.reshape(sound.Name, wrong.Name, "s4")
+		s.await("the change", 20*time.Second, func() bool { return s.Change() == nil })
+		if took := s.now - began; !damaged && took > membership.ProbationTime+time.Second {
+			t.Errorf("an ordinary change takes %v", took)
+		}
+		s.endsWith("s4")
+		if slices.ContainsFunc([]*Server{sound, wrong, s.Server("s4")}, s.holdsTampered) {
+			t.Error("the damage outlives the change")
+		}
+	}
 }

@@ -4,7 +4,7 @@
 // From time to time the leader's gossip names an entry and a key. Each server that comes to that entry has its host hash a slice of the
 // stored state from that key on, off the loop, and gossips the digest. The next slice begins where that one ended, so in turn they cover
 // the whole state. Nothing of this is logged, and a server that misses a round loses only that round. A state that was fetched counts
-// against no other until it has been compared itself (copies.go).
+// against no other until it has been compared itself (copies.go), and no working voter gives way to it before then (review.go).
 package comparison
 
 import (
@@ -52,6 +52,7 @@ type Comparer struct {
 
 	orderedAt mono.Instant
 	lastIndex uint64 // That of the log at that time.
+	review    review
 
 	own   *wire.Digest
 	ownAt mono.Instant
@@ -72,10 +73,10 @@ func New(env *effects.Env, p *peers.Table, s *applier.Applier, every time.Durati
 	return c
 }
 
-// Lead orders the next digest when that is due, but not during the term's first period, when a failover may be under way.
+// Lead orders the next digest when that is due, but not during the term's first period, when a failover may be under way, unless for a review.
 // While entries come it names one that has yet to be proposed, so that the order reaches every server before the entry does.
 func (c *Comparer) Lead(termBegan mono.Instant, lastIndex uint64) {
-	if c.env.Since(max(c.orderedAt, termBegan)) < c.every {
+	if !c.hurries(termBegan) && (c.Reviewing() || c.env.Since(max(c.orderedAt, termBegan)) < c.every) {
 		return
 	}
 	order := &wire.DigestOrder{Index: lastIndex, From: []byte(c.next)}

@@ -180,6 +180,9 @@ func (h *healer) next(unvetted func(id uint64) membership.Health) (step *wire.St
 		return step, false
 	}
 	step, handOver = members.Next(h.Env.Now, h.Env.ID, health)
+	if step.GetKind() == wire.Step_ENTER && h.Comparer.Reviewing() {
+		step = nil
+	}
 	switch w, whole := h.watch(); {
 	case members.Change() != nil && (whole || len(members.Change().Spares) == 0):
 		step = cmp.Or(members.RethinkHealing(h.Env.Now, w, health), step)

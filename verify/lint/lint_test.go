@@ -32,7 +32,7 @@ var (
 		"log/slog":      {"Level", "LevelDebug", "LevelInfo", "LevelWarn", "LevelError"},
 		"log":           {"New"},
 		"io":            {"Discard"},
-		"crypto/sha256": {"Size", "Sum256"},
+		"crypto/sha256": {"New", "Size", "Sum256"},
 		"unsafe":        {"String"},
 		// The exception: it draws, as every Go map does, for a hash table whose order nothing can see.
 		"hash/maphash": {"Seed", "MakeSeed", "String"},

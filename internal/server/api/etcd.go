@@ -131,7 +131,13 @@ func (etcdHost) Decode(ctx context.Context, text []byte, into proto.Message) err
 		if err := weighJSON(conn, text); err != nil {
 			return err
 		}
-		return protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(text, into)
+		if protojson.Unmarshal(text, into) == nil {
+			return nil
+		}
+		if err := weighJSON(conn, text); err != nil { // It is read again.
+			return err
+		}
+		return decodeKnownFields(text, into)
 	})
 }
 

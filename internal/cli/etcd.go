@@ -26,7 +26,7 @@ type etcdImport struct {
 	From   etcdSource `embed:""`
 	To     string     `required:"" placeholder:"HOST:PORT" help:"The --etcd-listen address of any of Tenure's servers."`
 	// Unlike other flags this has no TENURE_* variable, which could be left over from another import than the one meant.
-	Overwrite bool `env:"-" help:"Also replace the keys that differ in Tenure, and delete those that etcd lacks. Never those of a live client."`
+	Overwrite bool `env:"-" help:"Also replace the keys that differ in Tenure or were deleted there, and delete those that etcd lacks. Never those of a live client."`
 	DryRun    bool `help:"Only say what would be done."`
 }
 
@@ -97,6 +97,10 @@ func (c *etcdImport) permit(plan *etcdimport.Plan) error {
 	}
 	if keys := plan.Overwritten(); len(keys) > 0 && !c.Overwrite {
 		return fmt.Errorf("nothing was done: Tenure has %s that etcd lacks, or has otherwise or in another order%s\n"+
+			"If nothing uses this prefix in Tenure yet, give --overwrite", count(len(keys), "key"), someOf(keys))
+	}
+	if keys := plan.Revived; len(keys) > 0 && !c.Overwrite {
+		return fmt.Errorf("nothing was done: Tenure lacks %s of a prefix that an earlier import has finished. A client may have deleted them, or their leases may have ended%s\n"+
 			"If nothing uses this prefix in Tenure yet, give --overwrite", count(len(keys), "key"), someOf(keys))
 	}
 	return nil

@@ -242,5 +242,6 @@ If the import fails or is interrupted, run it again.
 | what Tenure has under the prefix | what the import does |
 |---|---|
 | nothing, or some of the same keys with the same values | writes the rest. A key with no lease that is out of order is deleted and written again |
+| no key where an import that finished had put one | names those keys and does nothing. With `--overwrite` it writes them again |
 | a key that differs, that etcd lacks, or that is on a lease and out of order | names those keys and does nothing. With `--overwrite` it replaces or deletes them |
 | such a key on a lease that etcd lacks | does nothing, even with `--overwrite`, because a client may have moved and rely on that key. A lease that nobody keeps alive ends by itself |

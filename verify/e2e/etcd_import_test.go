@@ -99,7 +99,8 @@ func TestAnImportCanBeRepeatedWhateverIsLeftOfTheLast(t *testing.T) {
 	}
 	i.run().succeeds("6 created")
 	must(i.to.LeaseRevoke(t.Context(), &etcd.LeaseRevokeRequest{ID: lease}))
-	i.run().succeeds("1 created", "5 already there")
+	i.run().fails("an earlier import", "/app/leader")
+	i.run("--overwrite").succeeds("1 created", "5 already there")
 	i.isWhole()
 }
 

@@ -17,6 +17,10 @@ const LeastRevisionHeader = "tenure-least-revision"
 // ImportPrefixHeader goes with that, and has the prefix of the keys that are imported.
 const ImportPrefixHeader = "tenure-import-prefix-bin"
 
+// ImportedSinceHeader goes with a prefix too. It asks for the prefixes that meet that one, of the imports whose sources had reached the
+// revision given. The answer has an ImportPrefixHeader for each.
+const ImportedSinceHeader = "tenure-imported-since"
+
 // kind gives every call the class of metadata, so that none can crowd out a renewal or a grant.
 func (r *KeyspaceRequest) kind() Kind {
 	k := Kind{Metadata, 1 + len(r.GetTxn())/1024, ByOperator, AtMostOnce, 0}

@@ -35,6 +35,9 @@ func (e *Endpoint) Import(ctx context.Context, source Source, permit func(*Plan)
 		}
 		return e.verify(ctx, source)
 	})
+	if err == nil {
+		err = e.finish(ctx, source)
+	}
 	return plan, err
 }
 

@@ -107,12 +107,14 @@ func (e *Endpoint) Source(ctx context.Context, prefix []byte) (Source, error) {
 }
 
 // Plan compares a source with what is here, and reads each page of that at its own moment.
-func (e *Endpoint) Plan(ctx context.Context, source Source) (*Plan, error) {
+func (e *Endpoint) Plan(ctx context.Context, source Source) (plan *Plan, err error) {
 	var keys []*mvccpb.KeyValue
 	if err := e.eachPage(ctx, under(source.Prefix), func(page *pb.RangeResponse) { keys = append(keys, page.Kvs...) }); err != nil {
 		return nil, err
 	}
-	return NewPlan(source, keys), nil
+	plan = NewPlan(source, keys)
+	plan.Revived, err = e.deletedSince(ctx, source, plan)
+	return plan, err
 }
 
 // under returns a request for the first page. To etcd a zero byte is the least key, and as an end it means that there is none.

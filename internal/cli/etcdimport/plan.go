@@ -67,7 +67,9 @@ type Plan struct {
 	Steps []Step
 	// Same is how many keys need none.
 	Same int
-	ttls map[int64]int64
+	// Revived are the source's keys that it would create, though a client may have deleted them since an earlier import.
+	Revived []*mvccpb.KeyValue
+	ttls    map[int64]int64
 }
 
 // NewPlan compares the source with the destination's keys under the same prefix.

@@ -19,6 +19,9 @@ func (g *Gateway) transact(ctx context.Context, r *etcd.TxnRequest) (*pb.Keyspac
 	if err := g.raiseIfAsked(ctx); err != nil {
 		return nil, err
 	}
+	if err := g.tellImportsIfAsked(ctx); err != nil {
+		return nil, err
+	}
 	s := survey{access: connectionOf(ctx).access}
 	if err := s.check(r); err != nil {
 		return nil, err

@@ -50,3 +50,33 @@ func TestAnEncryptedVolumeHasTheIDOfItsDiskAndOneOfLVMHasNone(t *testing.T) {
 		}
 	}
 }
+
+func TestAVolumeWithNoIDIsKnownByItsPlace(t *testing.T) {
+	place := func(machine, uuid string, disks ...string) uint64 {
+		mapped := device(t, "dm/uuid", uuid)
+		err := os.Mkdir(mapped+"/slaves", 0o700)
+		for i, id := range disks {
+			err = errors.Join(err, os.Symlink(device(t, "../wwid", id), filepath.Join(mapped, "slaves", string(rune('a'+i)))))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		return placeOf([]string{mapped}, machine)
+	}
+	original := place("m1", "LVM-0a", "eui.01", "eui.02")
+	if place("m1", "LVM-0a", "eui.02", "eui.01") != original {
+		t.Error("a reboot that renames the disks passes for a move")
+	}
+	for what, id := range map[string]uint64{
+		"on another machine": place("m2", "LVM-0a", "eui.01", "eui.02"),
+		"made by LVM":        place("m1", "LVM-0b", "eui.01", "eui.02"),
+		"of the disks":       place("m1", "LVM-0a", "eui.03", "eui.04"),
+	} {
+		if id == original || id == 0 {
+			t.Errorf("a snapshot %s passes for its original", what)
+		}
+	}
+	if place("", "") != 0 {
+		t.Error("a volume of which nothing shows has an id")
+	}
+}

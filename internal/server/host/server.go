@@ -152,7 +152,7 @@ func open(opts Options, newFrontend func(*Server) Frontend) (s *Server, err erro
 	s = &Server{Options: opts, Clock: NewClock(), disk: opts.Disk, standIn: new(standIn), resumed: func() bool { return false }}
 	if s.disk.FS == nil {
 		s.disk = disk.Real(s.Log)
-		s.volume = volume.ID(opts.DataDir)
+		s.volume = volume.IDOrPlace(opts.DataDir)
 	}
 	s.disk.Log = s.Log
 	size, _ := s.disk.Space(opts.DataDir)

@@ -3010,8 +3010,10 @@ type Aside struct {
 	// The last entry that it knows to have been committed. Damage may hide later ones.
 	CommittedTerm  uint64 `protobuf:"varint,9,opt,name=committed_term,json=committedTerm,proto3" json:"committed_term,omitempty"`
 	CommittedIndex uint64 `protobuf:"varint,10,opt,name=committed_index,json=committedIndex,proto3" json:"committed_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// It is not damaged: it was set aside on another server's evidence, and all of it can be read.
+	Whole         bool `protobuf:"varint,11,opt,name=whole,proto3" json:"whole,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Aside) Reset() {
@@ -3112,6 +3114,13 @@ func (x *Aside) GetCommittedIndex() uint64 {
 		return x.CommittedIndex
 	}
 	return 0
+}
+
+func (x *Aside) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
 }
 
 type AcceptRiskRequest struct {
@@ -3853,7 +3862,7 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\tVERIFYING\x10\x03\x12\n" +
 	"\n" +
 	"\x06MEMBER\x10\x04\x12\v\n" +
-	"\aRETIRED\x10\x05\"\xa3\x02\n" +
+	"\aRETIRED\x10\x05\"\xb9\x02\n" +
 	"\x05Aside\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1d\n" +
@@ -3866,7 +3875,8 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\x06copied\x18\b \x01(\bR\x06copied\x12%\n" +
 	"\x0ecommitted_term\x18\t \x01(\x04R\rcommittedTerm\x12'\n" +
 	"\x0fcommitted_index\x18\n" +
-	" \x01(\x04R\x0ecommittedIndex\"\x13\n" +
+	" \x01(\x04R\x0ecommittedIndex\x12\x14\n" +
+	"\x05whole\x18\v \x01(\bR\x05whole\"\x13\n" +
 	"\x11AcceptRiskRequest\"\x14\n" +
 	"\x12AcceptRiskResponse\"i\n" +
 	"\x0eReserveRequest\x12>\n" +

@@ -72,8 +72,8 @@ func (c Census) voters(o Outlook) []*pb.Server {
 
 // Hearsay is what a server knows of another, beside its answer.
 type Hearsay struct {
-	// The other server's data has been found damaged or old, and set aside. It is one of the minority of
-	// bad disks, and knows of no commit that our log lacks.
+	// The other server's data has been found old, and set aside. It is one of the minority of
+	// bad disks, can all be read, and knows of no commit that our log lacks.
 	Lost bool
 	// An operator has said that its disk is not an old one. Its answer is then as good as a seated run's.
 	Vouched bool

@@ -55,7 +55,7 @@ func TestALeaderTakesNoAcknowledgementOfAnotherEntry(t *testing.T) {
 
 // To the machine itself, and to s3, this is a pause of s2 while s1 died.
 func TestAMachineThatIsResumedFromAnOldImageOfItsMemoryLosesNothing(t *testing.T) {
-	bug := known.Assumption(t, "resumed-memory-image")
+	bug := known.Bug(t, "resumed-memory-image")
 	s := played(t, "run 1s", "kill s3")
 	image := s.Server("s2").Image()
 	for _, line := range []string{"ask s1 put k acknowledged", "off s1", "start s3"} {
@@ -72,7 +72,7 @@ func TestAMachineThatIsResumedFromAnOldImageOfItsMemoryLosesNothing(t *testing.T
 
 // s3 is down while three grow to five, and two of the five are then taken back to before that. To the three it is a power cut.
 func TestOldDisksThatAreAMajorityOfAnEarlierConfigurationLoseNothing(t *testing.T) {
-	bug := known.Assumption(t, "old-majority-of-an-earlier-configuration")
+	bug := known.Bug(t, "old-majority-of-an-earlier-configuration")
 	s := played(t, "run 1s", "off s3", "back-up s1 s2", "ask s1 reshape s1 s2 s3 s4 s5", "until settled within=10s",
 		"ask s1 put k acknowledged", "off s1 s2 s4 s5", "restore-blocks s1 s2")
 	if s.Err() != nil {
@@ -87,25 +87,49 @@ func TestOldDisksThatAreAMajorityOfAnEarlierConfigurationLoseNothing(t *testing.
 // To the originals, their processes have restarted while s1 died. To the snapshots it is a reboot, since these volumes have no ids.
 func TestOriginalsOfAMajorityThatWasMovedAtOnceLoseNothing(t *testing.T) {
 	s := played(t, "run 1s", "move s2 s3", "run 2s", "ask s1 put k acknowledged via=session", "off s1", "move-back s2 s3", "run 100ms")
-	s.losesNothing(known.Assumption(t, "majority-moved-at-once"), func() { s.playAll("start s2 s3") })
+	s.losesNothing(known.Bug(t, "majority-moved-at-once"), func() { s.playAll("start s2 s3") })
 }
 
 // Damage to a log's last write, after a crash, is read as a write that never finished. Here both holders of the write have it.
 func TestRotInTheTailsOfAMajorityIsNoticed(t *testing.T) {
 	s := played(t, "run 1s", "off s3", "back-up s1 s2", "ask s1 put k acknowledged", "off s1 s2", "restore-blocks s1 s2", "run 100ms")
-	s.losesNothing(known.Assumption(t, "rot-in-the-tail"), func() { s.playAll("start s1 s2 s3") })
+	s.losesNothing(known.Bug(t, "rot-in-the-tail"), func() { s.playAll("start s1 s2 s3") })
 }
 
 // Of the two holders of a write, s1 is put back, and s3 sets its data aside. That is two bad disks of three, and nothing can be read of the second.
 func TestAnOldDiskBesideDataThatWasSetAsideLosesNothing(t *testing.T) {
+	for _, putBack := range []bool{true, false} {
+		s := played(t, "run 1s", "off s2", "back-up s1", "ask s1 put k acknowledged", "off s1 s3")
+		if putBack {
+			s.playAll("restore-blocks s1")
+		}
+		s.playAll("run 100ms", "start s1 s2", "run 1s")
+		s.servesBeside(&pb.Aside{ClusterId: "simulated", ServerId: s.Server("s3").ID(), Config: 1})
+		s.Run(world.Promptly)
+		if awaited := s.Server("s1").Status().Description.Awaits; s.Leader() != nil || s.Err() != nil || !slices.Contains(awaited, "s3") {
+			t.Fatalf("if it is %v that s1 was put back, %v leads, and s1 awaits %v (%v)", putBack, s.Leader(), awaited, s.Err())
+		}
+		if !putBack {
+			s.playAll("accept-risk s1 s2", "until leader within=1s", "ask leader get k")
+			if !strings.Contains(s.out.String(), "get k: acknowledged") || s.Err() != nil {
+				t.Errorf("once the risk is accepted: %s (%v)", &s.out, s.Err())
+			}
+		}
+	}
+}
+
+// Both holders of a write are put back, and only s3 is caught at it.
+func TestTwoOldDisksOfWhichOneIsCaughtLoseNothing(t *testing.T) {
 	s := played(t, "run 1s", "off s2", "back-up s1", "ask s1 put k acknowledged", "off s1 s3", "restore-blocks s1", "run 100ms", "start s1 s2", "run 1s")
-	s.losesNothing(known.Assumption(t, "census-excuses-a-voter"), func() { s.servesBeside(&pb.Aside{ClusterId: "simulated", ServerId: s.Server("s3").ID(), Config: 1}) })
+	s.losesNothing(known.Bug(t, "census-excuses-a-voter"), func() {
+		s.servesBeside(&pb.Aside{ClusterId: "simulated", ServerId: s.Server("s3").ID(), Config: 1, Whole: true})
+	})
 }
 
 func TestACensusRequiresWhatDataThatWasSetAsideKnowsToBeCommitted(t *testing.T) {
 	for _, c := range []struct{ putBack, termUnknown bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
 		s, putBack := played(t, "run 1s", "off s2", "back-up s1", "ask s1 put k acknowledged"), c.putBack
-		aside := &pb.Aside{ClusterId: "simulated", ServerId: s.Server("s3").ID(), Config: 1, CommittedTerm: s.Leader().Term(), CommittedIndex: s.Committed()}
+		aside := &pb.Aside{ClusterId: "simulated", ServerId: s.Server("s3").ID(), Config: 1, CommittedTerm: s.Leader().Term(), CommittedIndex: s.Committed(), Whole: true}
 		if c.termUnknown { // Only its identity can be read.
 			aside.CommittedTerm = 0
 		}
@@ -185,11 +209,12 @@ func (s *script) losesNothing(bug *known.Mark, lastStep func()) {
 	}
 }
 
-func TestAVoterWhoseIdentityHasRottedIsNotWaitedFor(t *testing.T) {
-	for config, serves := range map[uint64]bool{0: false, 1: true, 2: false} {
+func TestAVoterWhoseIdentityHasRottedNeedNotConfirmADisk(t *testing.T) {
+	for config, takesPart := range map[uint64]bool{0: false, 1: true, 2: false} {
 		s := played(t, "off s1 s2 s3", "start s1 s2", "run 1s")
-		if s.servesBeside(&pb.Aside{ClusterId: "simulated", Config: config}) != serves {
-			t.Errorf("beside a spare with nameless data of configuration %d, the leader is %v", config, s.Leader())
+		serves := s.servesBeside(&pb.Aside{ClusterId: "simulated", Config: config})
+		if stage := s.Server("s1").Status().Description.Stage; serves || (stage == pb.Description_MEMBER) != takesPart {
+			t.Errorf("beside a spare with nameless data of configuration %d, s1 is %v, and the leader is %v", config, stage, s.Leader())
 		}
 	}
 }
@@ -197,7 +222,7 @@ func TestAVoterWhoseIdentityHasRottedIsNotWaitedFor(t *testing.T) {
 func TestASpareThatKnewOfLaterVotersIsWaitedFor(t *testing.T) {
 	for config, serves := range map[uint64]bool{1: true, 2: true, 3: false} {
 		s := played(t, "off s1 s2 s3", "start s1 s2", "run 1s")
-		if s.servesBeside(&pb.Aside{ClusterId: "simulated", ServerId: s.Server("s3").ID(), Config: config}) != serves {
+		if s.servesBeside(&pb.Aside{ClusterId: "simulated", ServerId: s.Server("s3").ID(), Config: config, Whole: true}) != serves {
 			t.Errorf("beside a spare that knew of configuration %d, the leader is %v", config, s.Leader())
 		}
 	}

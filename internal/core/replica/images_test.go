@@ -83,7 +83,7 @@ func TestAServerThatIsResumedFromAnImageCutsNoLeaseShort(t *testing.T) {
 
 // The second world is the same whether or not the first has happened, and only the two that are gone had the entry.
 func TestAServerThatIsResumedFromAnImageLosesNoGrant(t *testing.T) {
-	bug, r := known.Assumption(t, "resumed-memory-image"), resumption{resumed: "s3", third: "s2", age: 80 * time.Millisecond}
+	bug, r := known.Bug(t, "resumed-memory-image"), resumption{resumed: "s3", third: "s2", age: 80 * time.Millisecond}
 	if holder := r.holderAfter(t, "ask s1 register", "ask s1 acquire ttl=3s"); holder != "n1" {
 		bug.Errorf("n1 may still act, but the holder is %q", holder)
 	}

@@ -13,6 +13,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/replica/comparison"
+	"tenure/internal/core/replica/lifecycle"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
 	"tenure/internal/storage/disk"
@@ -226,7 +227,9 @@ func (d *dirFiles) survey(name string) aside {
 	}
 	stateErr := d.surveyState(&a)
 	applied := &wire.EntryID{Index: a.Index, Term: a.Term}
-	logErr := unlessDamage(d.surveyLog(&a))
+	logErr := d.surveyLog(&a)
+	opens := errors.Join(err, stateErr, logErr) == nil
+	logErr = unlessDamage(logErr)
 	if stateErr == nil && logErr == nil {
 		logErr = d.surveySalvage(&a, applied)
 	}
@@ -242,6 +245,7 @@ func (d *dirFiles) survey(name string) aside {
 		return a
 	}
 	a.surveyed = stateErr == nil || a.last != nil
+	a.Whole = opens && strings.Contains(a.Reason, lifecycle.Evidence)
 	return a
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tenure/internal/core/replica/comparison"
+	"tenure/internal/core/replica/lifecycle"
 	"tenure/internal/storage/disk/disktest"
 )
 
@@ -52,6 +53,24 @@ func TestAStateThatWasFetchedIsKnownForACopy(t *testing.T) {
 		must(t, dir.Close())
 		if dir = open(t, d, "dir"); !dir.Identity().Copied || dir.Quarantined() != "" {
 			t.Errorf("once a state is %s the identity is %v, and the verdict %q", how, dir.Identity(), dir.Quarantined())
+		}
+		must(t, dir.Close())
+	}
+}
+
+func TestAnAsideIsWholeOnlyIfNothingButItsAgeIsHeldAgainstIt(t *testing.T) {
+	old := "server s2 " + lifecycle.Evidence + " it is old"
+	for _, c := range []struct{ reason, lost string }{{old, ""}, {old, logDir}, {old, stateDir}, {old, identityFile}, {old, noteFile}, {"a checksum fails", ""}} {
+		d := disktest.On(vfs.NewMem())
+		dir := open(t, d, "dir")
+		live(t, dir, "ours", "2- 2a 2a", 1)
+		must(t, dir.SetAside(c.reason))
+		if c.lost != "" {
+			must(t, d.FS.RemoveAll(dir.path(asideDir, c.lost)))
+			must(t, dir.findAsides())
+		}
+		if whole := dir.Asides()[0].Whole; whole != (c.reason == old && c.lost == "") {
+			t.Errorf("%+v: it is whole: %t", c, whole)
 		}
 		must(t, dir.Close())
 	}

@@ -270,7 +270,7 @@ func TestALossThatOnlyAServerShowsCanBeAccepted(t *testing.T) {
 }
 
 func TestANodeThatKnewNothingOfALostHistoryGetsNoTokenOfIt(t *testing.T) {
-	bug, s := known.Assumption(t, "lost-history-goes-unseen"), newForkStory(t, 1)
+	bug, s := known.Bug(t, "lost-history-goes-unseen"), newForkStory(t, 1)
 	disks := []*Disk{s.Server("s1").Disk(), s.Server("s2").Disk(), s.Server("s3").Disk()}
 	s.fill(50)
 	s.makeHistory()

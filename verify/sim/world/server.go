@@ -252,7 +252,7 @@ func (s *Server) setAside() {
 		config := max(c.GetNumber(), state.SteppedFrom(old.Entries))
 		committed := max(old.Hard.GetCommit(), old.state.applied.Index)
 		s.disk.asides = append(slices.Clip(old.asides), &pb.Aside{
-			ClusterId: c.GetClusterId(), ServerId: old.Identity.Id, Config: config, Copied: old.copied, CommittedTerm: old.term(committed), CommittedIndex: committed,
+			ClusterId: c.GetClusterId(), ServerId: old.Identity.Id, Config: config, Copied: old.copied, CommittedTerm: old.term(committed), CommittedIndex: committed, Whole: true,
 		})
 	}
 }

@@ -357,11 +357,13 @@ func (l *Life) hasAsked(another membership.Census) bool {
 	return true
 }
 
-// lacksAside reports whether a server has set aside a committed entry that our log lacks. If no answer has it, another disk is old.
+// lacksAside reports whether a server may have set aside a committed entry that our log lacks. If no answer has it, another disk is old.
+// Damaged data may have any such entry, unless its seat has been vacated since.
 // The entry's term may be higher than is said, if only the identity knew of it.
 func (l *Life) lacksAside(id uint64) bool {
 	end, committed := l.raft.End(), l.peers.CommittedAside(id)
-	return end.Before(committed) || end.GetIndex() < committed.Index
+	damaged := l.peers.SetAside(id) && !l.peers.WholeAside(id) && l.raft.Outlook().Seat(id) != membership.Vacant
+	return damaged || end.Before(committed) || end.GetIndex() < committed.Index
 }
 
 // excused reports whether a server is known to have no data that it could speak for.

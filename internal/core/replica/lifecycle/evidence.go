@@ -75,8 +75,11 @@ func (l *lifeStage) AtOwnAddress(found *pb.Description) {
 	}
 }
 
+// Evidence is in the reason for which a server gives up data that is not damaged, but has been shown to be old.
+const Evidence = "has evidence that"
+
 func (l *lifeStage) quarantine(accuser uint64, reason string) {
-	l.Condemn(fmt.Sprintf("server %s has evidence that %s", l.peers.Name(accuser), reason))
+	l.Condemn(fmt.Sprintf("server %s %s %s", l.peers.Name(accuser), Evidence, reason))
 }
 
 // Condemn ends the replica, and has its data set aside.

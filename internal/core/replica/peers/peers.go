@@ -282,6 +282,9 @@ func (t *Table) SpareBuild(id uint64) *pb.Build { return t.Get(id).stranger.GetB
 // A copy of the directory shows nothing: its original may be whole, and seated. The spare may since have joined in a repair.
 func (t *Table) SetAside(id uint64) bool { return t.asideOf(id) != nil }
 
+// WholeAside reports whether there is such data, and it is known to be undamaged.
+func (t *Table) WholeAside(id uint64) bool { return t.asideOf(id).GetWhole() }
+
 // CommittedAside returns the last entry that such data knows to have been committed, which is none if there is no such data.
 func (t *Table) CommittedAside(id uint64) *wire.EntryID {
 	a := t.asideOf(id)

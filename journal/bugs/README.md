@@ -26,14 +26,14 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [repeats](repeats.md) | a call with no request id can take effect twice | open |
 | [lone-stranger-captures-a-node](lone-stranger-captures-a-node.md) | a node with no id joins another cluster that has most of its addresses | fixed for one address |
 | [lost-history-is-remembered](lost-history-is-remembered.md) | before a loss is accepted, a retired server can stop the cluster | open |
-| [resumed-memory-image](resumed-memory-image.md) | a server that is resumed from an old image of its memory votes on what it has forgotten | fixed where the hypervisor counts resumes; otherwise an assumption |
-| [census-excuses-a-voter](census-excuses-a-voter.md) | an old disk beside one that was set aside loses writes unnoticed | fixed where the data can be read; otherwise an assumption |
-| [rot-in-the-tail](rot-in-the-tail.md) | damage to the last writes of a majority's logs passes for a crash | fixed but for the last write, which is an assumption |
-| [majority-moved-at-once](majority-moved-at-once.md) | the originals of a majority that was moved by snapshots can serve again | fixed where volumes have ids; otherwise an assumption |
-| [lost-history-goes-unseen](lost-history-goes-unseen.md) | after a loss of history, callers that knew nothing of it are served | grants stop once it shows; until then an assumption |
+| [resumed-memory-image](resumed-memory-image.md) | a server that is resumed from an old image of its memory votes on what it has forgotten | fixed where the hypervisor counts resumes; otherwise open |
+| [census-excuses-a-voter](census-excuses-a-voter.md) | an old disk beside one that was set aside loses writes unnoticed | fixed for damaged data; open for two old disks |
+| [rot-in-the-tail](rot-in-the-tail.md) | damage to the last writes of a majority's logs passes for a crash | fixed but for the last write, which is open |
+| [majority-moved-at-once](majority-moved-at-once.md) | the originals of a majority that was moved by snapshots can serve again | fixed where volumes or machines have ids; otherwise open |
+| [lost-history-goes-unseen](lost-history-goes-unseen.md) | after a loss of history, callers that knew nothing of it are served | grants stop once it shows; until then open |
 | [cancel-gives-up-on-slow-disks](cancel-gives-up-on-slow-disks.md) | `cluster cancel` with nothing in flight gave up when syncs took 2 s | open |
 | [census-waits](census-waits.md) | a sound majority can wait for an operator | open |
-| [old-majority-of-an-earlier-configuration](old-majority-of-an-earlier-configuration.md) | old disks from before a growth can be a majority of the cluster as it was | fixed where volumes have new ids; otherwise an assumption |
+| [old-majority-of-an-earlier-configuration](old-majority-of-an-earlier-configuration.md) | old disks from before a growth can be a majority of the cluster as it was | fixed where volumes have new ids; otherwise open |
 | [pg-resumed-memory-image](pg-resumed-memory-image.md) | a PostgreSQL node that is resumed from an old image of its memory vouches for old WAL | fixed, as far as it can be |
 | [reboot-beside-a-dead-server](reboot-beside-a-dead-server.md) | a majority that needs a rebooted server waits for the dead one | open |
 | [power-cut-beside-a-vanished-voter](power-cut-beside-a-vanished-voter.md) | after a power cut, the others wait for a voter whose data has gone without a trace | open |
@@ -70,6 +70,10 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 
 | bug | what went wrong | now |
 |---|---|---|
+| [newcomer-outvotes-the-sound-server](newcomer-outvotes-the-sound-server.md) | a damaged state and its copy made the sound server delete its data | fixed |
+| [digest-shares-the-checksums-blind-spot](digest-shares-the-checksums-blind-spot.md) | damage that passed a file's checksum passed the digests too | fixed |
+| [import-again-undoes-a-delete](import-again-undoes-a-delete.md) | a repeated import brought back keys that clients had deleted | fixed |
+| [etcd-json-drops-unknown-enums](etcd-json-drops-unknown-enums.md) | a misspelt comparison ran as another | fixed |
 | [restart-spoils-the-last-position](restart-spoils-the-last-position.md) | a restart around a demotion lost writes in planned work | fixed |
 | [resumed-lease-ignores-a-restart](resumed-lease-ignores-a-restart.md) | a lapsed lease resumed on a replica that had lost its tail | fixed |
 | [python-dead-replica-stops-its-shard](python-dead-replica-stops-its-shard.md) | a Python node could not say that its replica was down | fixed |

@@ -1,6 +1,6 @@
 # lost-history-goes-unseen: after a loss of history, callers that knew nothing of it are served
 
-**Narrowed** at version 10, as the last section says. The rest is [an assumption](../consensus/assumptions.md#lost-history-goes-unseen). Listed by a model that read e5991674. It follows only [a loss that no server can detect](../../docs/operate/disasters.md#history-that-was-lost).
+**Narrowed** at version 10, as the last section says. The rest is [an open bug](../consensus/assumptions.md#lost-history-goes-unseen). Listed by a model that read e5991674. It follows only [a loss that no server can detect](../../docs/operate/disasters.md#history-that-was-lost).
 
 **How it shows.** Every disk is put back. A node that was never told of the lost history wins a shard, under a token that was issued before. etcd's clients are never told.
 Nobody is barred at all if the lost history had replaced every server, since nodes then take the old ones for strangers.

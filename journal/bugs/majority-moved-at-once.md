@@ -1,6 +1,6 @@
 # majority-moved-at-once: the originals of a majority that was moved by snapshots can serve again
 
-**Fixed** where volumes have ids, as the last section says. The rest is [an assumption](../consensus/assumptions.md#majority-moved-at-once). Listed by a model that read e5991674.
+**Fixed** where volumes have ids, as the last section says. The rest is [an open bug](../consensus/assumptions.md#majority-moved-at-once). Listed by a model that read e5991674.
 
 **How it shows.** b and c are stopped together, and snapshots of their volumes start on other machines. A census seats those, and writes go on. Later the originals start on the first machines, which were never rebooted, while a is away. All since the move is lost.
 
@@ -27,3 +27,13 @@ We first meant to count a moved disk as an old one, which needs no new field. Bu
 No cloud's volume was tried. A platform that gives the same volume a new id at each attachment would make a cluster wait for `accept-risk` when all of it is stopped and started.
 
 **Tests.** `TestAMajorityThatIsMovedAtOnceWaitsForAnOperator`, `TestServersThatMoveInTurnOrAsNoMajorityNeedNoOperator` and `TestAVolumeIsKnownByItsWorldWideIDAlone`.
+
+## A volume with no id
+
+A wait is better than a loss, so two verdicts of that table were reversed. A volume with no id goes by a hash of its mapping's UUID, the ids of the disks beneath it, the firmware's UUID and `/etc/machine-id`, as far as those can be read.
+A machine id that is in memory is left out, since it changes at each boot. An ordinary reboot changes none of the rest.
+
+**The cost:** the cluster waits for `accept-risk` if a majority of such volumes starts on other machines at once, or if the disks under a majority were changed since those servers last started.
+Nothing shows in a container that sees no disk's id and has no machine id, and that stays open. It has not been tried on a real LVM or cloud.
+
+**Test.** `TestAVolumeWithNoIDIsKnownByItsPlace`.

@@ -1,6 +1,6 @@
 # old-majority-of-an-earlier-configuration: old disks from before a growth can be a majority of the cluster as it was
 
-**[An assumption](../consensus/assumptions.md#old-majority-of-an-earlier-configuration),** unless the old disks return as [volumes with new ids](majority-moved-at-once.md#volumes-ids). Found while the rule for restarts was being written.
+**[Open](../consensus/assumptions.md#old-majority-of-an-earlier-configuration),** unless the old disks return as [volumes with new ids](majority-moved-at-once.md#volumes-ids). Found while the rule for restarts was being written.
 
 **How it shows.** c is down while a, b and c grow to five. Later a and b are both put back to before that, and start with c, while d and e are away. Two of five is a minority, but the three elect by the first configuration, and all since is lost.
 If d or e is there, or c has heard of the growth, they wait.

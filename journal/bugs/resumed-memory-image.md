@@ -1,6 +1,6 @@
 # resumed-memory-image: a server that is resumed from an old image of its memory votes on what it has forgotten
 
-**Fixed** where the hypervisor counts resumes, as the last section says. The rest is [an assumption](../consensus/assumptions.md#resumed-memory-image). Found while the rule for restarts was being written.
+**Fixed** where the hypervisor counts resumes, as the last section says. The rest is [an open bug](../consensus/assumptions.md#resumed-memory-image). Found while the rule for restarts was being written.
 
 **How it shows.** c is down, and the machine of b is imaged while it runs. a and b commit a write. a is away, b is resumed from the image, and c starts. b and c elect a leader that lacks the write. If a is there, it finds b out.
 

@@ -1,6 +1,6 @@
 # rot-in-the-tail: damage to the last writes of a majority's logs passes for a crash
 
-**Fixed** but for the very last write, as the last section says. That is [an assumption](../consensus/assumptions.md#rot-in-the-tail). Listed by a model that read e5991674.
+**Fixed** but for the very last write, as the last section says. That is [an open bug](../consensus/assumptions.md#rot-in-the-tail). Listed by a model that read e5991674.
 
 **How it shows.** After a crash, a log whose last writes are damaged is read as one whose last writes never finished. On one server that loses nothing. Its witness does not vouch for the shorter log, and after a reboot there is no witness,
 so it is in a new run, as any old disk is. A write is lost if the power goes, and it is damaged at every server that has it.

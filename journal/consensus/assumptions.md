@@ -1,6 +1,6 @@
 # What is assumed, and why it must be
 
-**A loss that no server can foresee is an assumption of [the guarantees](../../docs/guarantees.md#what-they-assume), and not a bug.** This page has each proof, so that it can be attacked.
+**A loss that no server can foresee breaks an assumption of [the guarantees](../../docs/guarantees.md#what-they-assume), and is an open bug all the same.** This page has each proof, so that it can be attacked.
 A model wrote them, and another [has tried to refute them](#an-attempt-to-refute-them).
 
 Each proof gives two runs. In the *honest* one Tenure has promised to serve with no operator. In the *harmful* one, serving loses something. If the servers have the same disks and memory and hear the same in both, they act alike.
@@ -10,7 +10,7 @@ So to refute a proof, name something that a server can read which differs betwee
 One thing would tell most of these runs apart: a store outside the cluster that cannot go back, such as a TPM's counter or another service, if it is written before each acknowledgement. That only moves the assumption to the store,
 and puts its time and its outages into every commit. The proofs assume that there is none.
 
-Each test breaks its assumption, and is marked with `known.Assumption`, so it fails if the harm ever stops showing. The servers are a, b and c.
+Each test breaks its assumption, and is marked as expected to fail, so it fails if the harm ever stops showing. The servers are a, b and c.
 
 ## resumed-memory-image
 
@@ -27,6 +27,7 @@ Each test breaks its assumption, and is marked with `known.Assumption`, so it fa
 - **For the originals,** the honest run is that the processes of b and c restart while a dies. In the harmful one, their snapshots have meanwhile committed with a. The originals' disks and witnesses are the same in both.
 - **For the snapshots,** the honest run is that b and c move to other machines with their own volumes, and all three are there. They must then serve. In the harmful one they are copies.
 - **The ways out** are to wait for an operator whenever a majority is on other machines, which rescheduled pods are in plain use; or to give up the witness, so that no restarted process makes a bare majority.
+- **The first has since been taken,** so the proof holds only where machines show no id either. The honest run of the snapshots is then a reboot.
 - **Test.** `TestOriginalsOfAMajorityThatWasMovedAtOnceLoseNothing` in `internal/core/replica`.
 
 ## old-majority-of-an-earlier-configuration
@@ -54,7 +55,8 @@ Each test breaks its assumption, and is marked with `known.Assumption`, so it fa
 - **Harmful.** a and c have acknowledged the write. The power goes, c's disk is damaged in the same way, and a is put back to before the write.
 - **Alike,** since a and b have the same disks in both, and c says the same.
 - **The way out** is never to excuse a voter, so that one damaged disk after a power cut needs an operator.
-- **Test.** `TestAnOldDiskBesideDataThatWasSetAsideLosesNothing` in `internal/core/replica`.
+- **It has since been taken for damaged data.** What remains is that c is caught with an old disk, and a is not.
+- **Test.** `TestTwoOldDisksOfWhichOneIsCaughtLoseNothing` in `internal/core/replica`.
 
 ## lost-history-goes-unseen
 

@@ -28,6 +28,23 @@ That takes seconds, so the others report it for an hour. With no agreeing majori
 **Rot.** At first a bad block that the digest met counted as one that an answer had met, so the server went down until it had fetched a state. Beside a dead server that cost the majority,
 and the digest mostly came before the scrub. `TestRotInAFollowersStateCostsNeitherASwapNorItsID` showed it. The digest now leaves damage to the scrub, which mends it while the server votes.
 
-**What it cannot do.** A bug that every server has makes no difference. A server that was repaired from the wrong one before that was found makes a wrong majority.
+**What it cannot do.** A bug that every server has makes no difference.
 
 **Tests.** A value is planted in a leader's and a follower's store, idle and busy, in the simulator, and in a real server's. Every simulated run compares each 0.4 s, across restarts, snapshots, rollbacks and upgrades, and fails if any two digests differ.
+
+## A copy is no witness
+
+A newcomer that had copied a damaged follower [outvoted the sound server](../bugs/newcomer-outvotes-the-sound-server.md).
+
+| option | why not, or why |
+|---|---|
+| Compare the fetched checkpoint with a second server's | No other server has its state at that entry |
+| Have every replica earn its vote afresh at each start | After a rolling restart nobody could stop a damaged server |
+| **Mark a fetched state in the identity, until each slice has agreed with two witnesses or with all voters** | Built. It covers a newcomer, a repair, a catch-up and a mend. A copy that has differed from a witness is also the last choice as a source |
+| **Compare the whole state before a working voter gives way** | Built too. With the mark alone the sound data survives, but two servers of three go on giving the wrong value |
+
+In that *review* the leader orders each slice as soon as all have agreed on the last, or half a second after it if they have not. By count that is a tenth of a second or so for 8 MB: within the probation of 2 s for small states, and a few minutes for 8 GB.
+It was not measured at full size. A change that only adds servers, or replaces dead ones, does not wait.
+
+The first review never ended in one simulated run. The simulator's ordinary rounds come every 0.4 s, and kept cutting short the half second. A review now has the rounds to itself.
+A state that an older release fetched has no mark, and counts as a witness.

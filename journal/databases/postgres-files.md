@@ -22,4 +22,5 @@ The reader has about 400 lines. It depends on the layout of pages, records and t
 - **That WAL past the end of a timeline always means a fork.** By its source, `pg_rewind` keeps such a file. So the reading begins on the timeline that the tables have reached.
 - **That a standby which has replayed all and refuses a session never takes one.** The postmaster hears a moment later, and a former primary kept its slots in that moment. It now has a second.
 - **That the last file asked for shows whether recovery is idle.** A sample can fall in the middle of a round. Each stage now leaves a file of its own.
+- **That a first record on the checkpoint's timeline is a reset.** It is that of `initdb`, in a young standby that has just gone on to the next timeline. Our tests' small segments hid that, and a model tester found it. The record must lie in the timeline of the WAL's end.
 - **That a restored backup can start sealed.** It may have no WAL but the archive's, so it is sealed once it has read its label.

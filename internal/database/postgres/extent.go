@@ -16,9 +16,11 @@ type extent struct {
 	last     record
 	timeline uint32 // That of the last record.
 	history  history
-	// reset says that the timeline has a record which follows no other, as only pg_resetwal writes.
-	reset bool
+	// first is where a record is that follows no other, as initdb and pg_resetwal write, or zero if there is none.
+	first uint64
 }
+
+func (x extent) wasReset() bool { return x.first != 0 && x.first >= x.history.began() }
 
 var errNoCheckpoint = errors.New("the WAL lacks the last checkpoint, so PostgreSQL cannot start")
 
@@ -91,7 +93,7 @@ func (s *server) readOwnTimeline(ctx context.Context, x *extent) (err error) {
 		return err
 	}
 	if oldest, err := r.record(r.oldestAt); err == nil && oldest.previous == 0 {
-		x.reset = oldest.start >= x.history.began()
+		x.first = oldest.start
 	}
 	postmaster := s.postmaster()
 	if mark := s.bookmark; mark.last.start > x.last.start && mark.timeline <= x.timeline && (postmaster == mark.postmaster || postmaster == 0) {

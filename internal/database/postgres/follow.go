@@ -109,6 +109,9 @@ func (d *driver) isLinked(holder client.Route) bool {
 func (d *driver) hearsFrom(ctx context.Context, holder database.Holder) (hears bool) {
 	err := d.visit(ctx, holder.Quorum, func(conn session, flaw error) error {
 		seen, err := d.admit(ctx, conn, flaw, database.Act{Purpose: database.ToFollow, Token: holder.Token, Quorum: holder.Quorum})
+		if errors.Is(err, database.ErrNeedsRebuild) {
+			d.link.Store(nil)
+		}
 		if err != nil || conn == nil || seen.Reach.Epoch != holder.Token {
 			return err
 		}

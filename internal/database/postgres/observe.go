@@ -151,7 +151,7 @@ func (d *driver) findFork(seen sight, signed bool) string {
 		return strings.TrimSpace(string(note))
 	case !signed:
 		return fmt.Sprintf("its timeline %d was begun by a promotion that was not Tenure's", seen.timeline)
-	case seen.reset:
+	case seen.wasReset():
 		return "its WAL has been reset"
 	case !seen.control.State.wasStandbys() && seen.signer.node != "" && owner != "" && owner != seen.signer.node:
 		return fmt.Sprintf("it has run as a primary on the timeline of %s", seen.signer.node)

@@ -117,3 +117,11 @@ func TestDataOnAVolumeThatIsNotMountedIsNotBlank(t *testing.T) {
 		}
 	}
 }
+
+func TestTheRecordOfInitdbIsNoReset(t *testing.T) {
+	for first, reset := range map[uint64]bool{0: false, 0x28: false, 0xB0: true} {
+		if x := (extent{first: first, history: "1\t0/A0\twhy\n"}); x.wasReset() != reset {
+			t.Errorf("with a first record at %X, it was reset: %v", first, !reset)
+		}
+	}
+}

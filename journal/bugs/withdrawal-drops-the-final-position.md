@@ -11,3 +11,5 @@
 **Cost.** Such a shard stays listed until it is retired, and a new database under its name needs an accepted loss. It needs version 11.
 
 **Test.** `TestAFinalPositionOutlastsEveryCandidacy` in `internal/core/placement`.
+
+**Kin.** A node that did not stand could acquire a shard past its final position, if no candidate was live. It is refused while the shard has a candidacy, even a kept one. `TestANodeThatGivesNoPositionDoesNotPassAFinalOne` shows that.

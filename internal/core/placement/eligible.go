@@ -138,7 +138,7 @@ func (c *Chooser) permits(now mono.Instant, shard lease.ShardID, node lease.Node
 	if s.LeftBy == node && v != nil && v.spurned && !v.has(offered) && !v.has(invited) {
 		return true // It is never canvassed, so it has to ask.
 	}
-	if record := c.leaderState.Record(shard); record.Demands() || c.leaderState.Declared(shard) != nil || !record.Known.IsZero() && (s.Candidate(node) != nil || v.isIgnored()) {
+	if record := c.leaderState.Record(shard); record.Demands() || c.leaderState.Declared(shard) != nil || !record.Known.IsZero() && (s.Candidate(node) != nil || v.isIgnored() || record.Final && len(s.Entries()) > 0) {
 		return false // Only a bid shows that a node is near enough.
 	}
 	// A fit candidate that asks while none is live is just coming back, and must not win by being the first.

@@ -382,3 +382,12 @@ func TestANewNodeDoesNotInheritAForgottenHoldersRightToAZone(t *testing.T) {
 		t.Error("its zone does not count")
 	}
 }
+
+func TestANodeThatGivesNoPositionDoesNotPassAFinalOne(t *testing.T) {
+	f := paired(t)
+	f.withdraw("n2")
+	f.withdraw("n3")
+	if f.stop(100); f.permits("a", "n2") {
+		t.Error("it may acquire the shard")
+	}
+}

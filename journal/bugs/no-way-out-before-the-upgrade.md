@@ -11,3 +11,5 @@
 **Cost.** Version 9 cannot be served beside.
 
 **Test.** `TestNoForkWinsInAnUpgrade` in `internal/core/placement`. `TestWhatEachFormatStoredOpensWhole` in `verify/e2e` opens formats 5 to 10.
+
+**Scripts.** They were adapted as for [upgrade-forgets-forks](upgrade-forgets-forks.md).

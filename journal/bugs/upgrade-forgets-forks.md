@@ -13,3 +13,5 @@
 **Cost.** At version 10, a bare standby that misses the first choice is marked.
 
 **Test.** `TestAShardWhoseNodesAreStoppedInAnUpgradeDoesNotPassForNew`, `TestADrainFromBeforeVersion9StandsForAMark` in `internal/core/placement`.
+
+**Scripts.** They rolled the servers from version 9. They were run with all servers stopped and then started, as that step requires.

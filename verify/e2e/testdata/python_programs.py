@@ -305,7 +305,7 @@ def epochs_and_quorums() -> None:
     assert vacancies == {"a"}
     a.close(timeout=30)
     leads(b, "s")
-    assert "b" in vacancies and c.token("s") is None
+    assert vacancies == {"a"} and c.token("s") is None  # Before a final position, a standby must go on receiving.
     with contextlib.suppress(RuntimeError):
         a.restarted("s")
         sys.exit("a node that has ended has reported a restart")

@@ -61,17 +61,21 @@ func (a *application) bypassProxy() {
 }
 
 func (a *application) keepWriting(sh *shard, address string, by *replica) {
+	pause := writeEvery
+	if a.site.small {
+		pause *= 10
+	}
 	for a.ctx.Err() == nil {
 		ctx, cancel := context.WithTimeout(a.ctx, writeTime)
 		conn, err := a.site.engine.dial(ctx, address)
 		if cancel(); err == nil {
 			for a.write(sh, conn, by) == nil {
-				time.Sleep(writeEvery)
+				time.Sleep(pause)
 			}
 			conn.close()
 		}
-		if time.Sleep(writeEvery); by != nil {
-			time.Sleep(10 * writeEvery) // Most of these are standbys.
+		if time.Sleep(pause); by != nil {
+			time.Sleep(10 * pause) // Most of these are standbys.
 		}
 	}
 }
@@ -92,10 +96,14 @@ func (a *application) write(sh *shard, conn session, by *replica) error {
 	if c.acked = time.Now(); epoch() != c.epoch {
 		c.epoch = 0
 	}
+	a.confirm(sh, c)
+	return nil
+}
+
+func (a *application) confirm(sh *shard, c confirmation) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.confirmed[sh] = append(a.confirmed[sh], c)
-	return nil
 }
 
 func (a *application) confirmations(sh *shard) []confirmation {

@@ -147,12 +147,8 @@ func (r *replica) wipe() error {
 // withThirdBehind has only the primary and one standby hold the last writes, when the fault comes. The third then reaches the coordinators
 // for longer than a failover takes.
 func (b blow) withThirdBehind(fault func() error) error {
-	reached := []string{applicationHost}
-	for _, m := range b.coordinators {
-		reached = append(reached, m.host)
-	}
 	return inOrder(
-		func() error { return b.third.machine.cutOff(reached...) },
+		func() error { return b.third.machine.cutOffFromReplicas() },
 		func() error { time.Sleep(50*time.Millisecond + rand.N(time.Second)); return fault() },
 		func() error { time.Sleep(b.TTL + replicaWait); return nil },
 	)
@@ -162,14 +158,24 @@ func (b blow) withThirdBehind(fault func() error) error {
 func (b blow) putOldDiskBack() error {
 	r := b.primary
 	return inOrder(
+		r.copyDisk,
+		func() error { time.Sleep(2 * time.Second); return b.kill(r) },
+		r.useOldDisk,
+		r.machine.boot,
+	)
+}
+
+func (r *replica) copyDisk() error {
+	return inOrder(
 		func() error { return r.signal(syscall.SIGSTOP) },
 		func() error { return rig.Run(exec.Command("cp", "-a", r.dir, r.dir+".old")) },
 		func() error { return r.signal(syscall.SIGCONT) },
-		func() error { time.Sleep(2 * time.Second); return b.kill(r) },
-		r.wipe,
-		func() error { return os.Rename(r.dir+".old", r.dir) },
-		r.machine.boot,
 	)
+}
+
+// useOldDisk puts back what copyDisk took.
+func (r *replica) useOldDisk() error {
+	return inOrder(r.wipe, func() error { return os.Rename(r.dir+".old", r.dir) })
 }
 
 func (c *faultsCommand) Run(ctx context.Context) (err error) {

@@ -21,6 +21,7 @@ import (
 type machine struct {
 	site                  *site
 	name, zone, host, dir string
+	node                  string // Its name in Tenure, which a replacement inherits.
 	replicas              []*replica
 	running               map[string]*process.Process // By the program's name.
 	cut                   bool
@@ -39,7 +40,25 @@ const agent = "agent"
 type startsDatabases interface{ startsDatabases() }
 
 func (s *site) newMachine(name, zone, host string) *machine {
-	return &machine{site: s, name: name, zone: zone, host: host, dir: filepath.Join(s.dir, name), running: map[string]*process.Process{}}
+	return &machine{site: s, name: name, node: name, zone: zone, host: host, dir: filepath.Join(s.dir, name), running: map[string]*process.Process{}}
+}
+
+// installation is a script that makes the machine's directory and network.
+func (m *machine) installation() string {
+	script := "mkdir " + m.dir + "\n"
+	if m.site.small {
+		script += "mount -t tmpfs -o size=400m,mode=755 none " + m.dir + "\n"
+	}
+	if m != m.site.application {
+		script += fmt.Sprintf("ip netns add %[1]s; ip link add %[1]s type veth peer name eth0 netns %[1]s; ip link set %[1]s master br0 up; "+
+			"ip -n %[1]s addr add %[2]s/16 dev eth0; ip -n %[1]s link set eth0 up; ip -n %[1]s link set lo up\n", m.name, m.host)
+	}
+	return script
+}
+
+// handOver gives the machine's files to the database's user.
+func (m *machine) handOver() error {
+	return rig.Run(exec.Command("chown", "-R", m.site.engine.owner(), m.dir))
 }
 
 func (m *machine) programs() (programs []program) {
@@ -135,6 +154,14 @@ func (m *machine) cutOff(but ...string) error {
 		chain i { type filter hook input priority 0; ip saddr != {%[1]s} drop; }
 		chain o { type filter hook postrouting priority 0; ip daddr != {%[1]s} drop; }
 	}`, spared)))
+}
+
+// cutOffFromReplicas leaves the machine reaching the application, the coordinators and some other hosts.
+func (m *machine) cutOffFromReplicas(but ...string) error {
+	for _, c := range m.site.coordinators {
+		but = append(but, c.host)
+	}
+	return m.cutOff(append(but, applicationHost)...)
 }
 
 func (m *machine) reconnect() error {

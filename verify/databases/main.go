@@ -7,6 +7,7 @@
 //	go run ./verify/databases faults redis     random faults under load, which must lose no confirmed write and make no second primary
 //	go run ./verify/databases rest redis       what one `tenure hold` costs with many shards
 //	go run ./verify/databases crowd redis      many promotions at once, when the machine that leads every shard is lost
+//	go run ./verify/databases stories          what an administrator may do, to each replica of each database, before each kind of failover
 //
 // Each shard has a replica in each of three zones. A zone has two machines for databases and one for a coordinator, and each
 // machine is a network namespace. The application writes through HAProxy. The whole rig has namespaces of its own, so it reaches
@@ -32,6 +33,7 @@ var engines = map[string]engine{
 	"redis":    redisEngine{},
 	"postgres": postgresEngine{},
 	"mariadb":  mariadbEngine{},
+	"hooks":    hooksEngine{},
 }
 
 // An engine is all that the rig knows of one kind of database.
@@ -45,7 +47,7 @@ type engine interface {
 	stopSignal() syscall.Signal
 	// pids returns the processes that are signalled when the database is killed or hangs.
 	pids(*replica) ([]int, error)
-	// url is what `tenure hold` reaches a replica by, and holdFlags has any more flags for that.
+	// url is what `tenure hold` reaches a replica by, or empty for hooks, and holdFlags has any more flags for that.
 	url(*replica) string
 	holdFlags(*machine) []string
 	// rebuild is called for a replica that is not running and has lost its directory. It does what the manual tells an operator to.
@@ -56,6 +58,8 @@ type engine interface {
 	role(context.Context, *replica) (role, error)
 	// rival returns the manager that Tenure is compared with, or nil.
 	rival(*site) manager
+	// administration is what the stories need.
+	administration() administration
 }
 
 // A session is one connection. It is closed after any error.
@@ -103,6 +107,9 @@ type options struct {
 	Failsafe bool          `help:"Give every tenure hold the failsafe."`
 	Outage   time.Duration `default:"20s" help:"How long the coordinators are lost for, in the row of that name."`
 	Keep     bool          `help:"Keep the directory, with its logs. It is always kept after a failure."`
+
+	// small is for running many sites at once. All shards share three machines, each has a small disk in memory, and writers are slow.
+	small bool
 }
 
 func (o *options) Validate() error {
@@ -117,6 +124,8 @@ type commands struct {
 	Faults  faultsCommand  `cmd:"" help:"Cause random faults under load, and check what was confirmed."`
 	Rest    restCommand    `cmd:"" help:"Measure one tenure hold that leads many idle shards."`
 	Crowd   crowdCommand   `cmd:"" help:"Lose the machine that leads every shard."`
+	Stories storiesCommand `cmd:"" help:"Put the drivers and a set of hooks through the same stories."`
+	Story   storyCommand   `cmd:"" hidden:""`
 }
 
 // isolated, in the environment, says that we have namespaces of our own.
@@ -127,24 +136,22 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	if os.Getenv(isolated) == "" {
-		parsed.FatalIfErrorf(isolate(ctx))
+		cmd := isolate(ctx, os.Args[1:]...)
+		cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
+		parsed.FatalIfErrorf(cmd.Run())
 		return
 	}
 	parsed.BindTo(ctx, (*context.Context)(nil))
 	parsed.FatalIfErrorf(parsed.Run())
 }
 
-// isolate runs this program again under a shell, which is the first process of the namespace and reaps its orphans.
-func isolate(ctx context.Context) error {
+// isolate returns this program under a shell, which is the first process of the namespace and reaps its orphans.
+func isolate(ctx context.Context, args ...string) *exec.Cmd {
 	self, err := os.Executable()
-	if err != nil {
-		return err
-	}
 	cmd := exec.CommandContext(ctx, "unshare", append([]string{"--net", "--ipc", "--pid", "--fork", "--kill-child", "--mount-proc",
-		"sh", "-c", `"$@"; exit`, "sh", self}, os.Args[1:]...)...)
-	cmd.Env = append(os.Environ(), isolated+"=1")
-	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
-	return cmd.Run()
+		"sh", "-c", `"$@"; exit`, "sh", self}, args...)...)
+	cmd.Env, cmd.Err = append(os.Environ(), isolated+"=1"), errors.Join(cmd.Err, err)
+	return cmd
 }
 
 // patience bounds every wait.

@@ -75,6 +75,9 @@ func newSite(o options) (s *site, err error) {
 		sh := &shard{site: s, name: fmt.Sprint("shard", n), port: 6400 + n}
 		for z := range s.coordinators {
 			m := s.machines[2*z+n>>z&1]
+			if o.small {
+				m = s.machines[2*z]
+			}
 			r := &replica{sh, m, filepath.Join(m.dir, sh.name)}
 			sh.replicas, m.replicas = append(sh.replicas, r), append(m.replicas, r)
 		}
@@ -106,19 +109,23 @@ func (s *site) start(ctx context.Context) error {
 	if err := s.manager.found(ctx); err != nil {
 		return err
 	}
-	proxy, err := s.manager.proxy()
-	if err != nil {
-		return err
-	}
-	if err := os.WriteFile(filepath.Join(s.application.dir, "haproxy.cfg"), []byte(proxy), 0o644); err != nil {
+	if err := s.configureProxy(); err != nil {
 		return err
 	}
 	for _, m := range s.machines {
-		if err := rig.Run(exec.Command("chown", "-R", s.engine.owner(), m.dir)); err != nil {
+		if err := m.handOver(); err != nil {
 			return err
 		}
 	}
 	return s.mend(ctx)
+}
+
+func (s *site) configureProxy() error {
+	proxy, err := s.manager.proxy()
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(s.application.dir, "haproxy.cfg"), []byte(proxy), 0o644)
 }
 
 // connect gives each machine its directory, and its network on one bridge.
@@ -126,11 +133,7 @@ func (s *site) connect() error {
 	script := "mount -t tmpfs none /run; ip link set lo up; ip link add br0 address 02:00:00:00:00:01 type bridge; " +
 		"ip addr add " + applicationHost + "/16 dev br0; ip link set br0 up\n"
 	for _, m := range s.all() {
-		script += "mkdir " + m.dir + "\n"
-		if m != s.application {
-			script += fmt.Sprintf("ip netns add %[1]s; ip link add %[1]s type veth peer name eth0 netns %[1]s; ip link set %[1]s master br0 up; "+
-				"ip -n %[1]s addr add %[2]s/16 dev eth0; ip -n %[1]s link set eth0 up; ip -n %[1]s link set lo up\n", m.name, m.host)
-		}
+		script += m.installation()
 	}
 	return rig.Run(exec.Command("sh", "-ec", script))
 }
@@ -140,6 +143,9 @@ func (s *site) close(err error) error {
 	for _, m := range s.all() {
 		m.signal(syscall.SIGKILL)
 		m.awaitEnd()
+		if s.small { // Its disk ends with us, so only the logs are kept.
+			_ = rig.Run(exec.Command("sh", "-c", `for log in "$0"/*.log; do cp "$log" "$0.own.${log##*/}"; done; umount -l "$0"`, m.dir))
+		}
 		if m != s.application {
 			_ = rig.Run(exec.Command("sh", "-c", "ip link del $0; ip netns del $0", m.name)) // It may never have been made.
 		}

@@ -50,11 +50,7 @@ func (t *tenure) ask(ctx context.Context, args ...string) error {
 
 func (t *tenure) found(ctx context.Context) error {
 	for _, m := range t.machines {
-		var lines string
-		for _, r := range m.replicas {
-			lines += r.name + " database=" + t.engine.url(r) + t.quorum(r.shard) + "\n"
-		}
-		if err := os.WriteFile(filepath.Join(m.dir, "shards"), []byte(lines), 0o600); err != nil {
+		if err := t.listShards(m, m.replicas); err != nil {
 			return err
 		}
 	}
@@ -66,13 +62,26 @@ func (t *tenure) found(ctx context.Context) error {
 	return rig.Run(rig.Init(t.Program, t.addresses(), "--insecure"))
 }
 
+// listShards writes a machine's file of shards, in which each names the server that is at its place in a list.
+func (t *tenure) listShards(m *machine, servers []*replica) error {
+	var lines string
+	for i, r := range m.replicas {
+		lines += r.name
+		if url := t.engine.url(servers[i]); url != "" {
+			lines += " database=" + url
+		}
+		lines += t.quorum(r.shard) + "\n"
+	}
+	return os.WriteFile(filepath.Join(m.dir, "shards"), []byte(lines), 0o600)
+}
+
 func (t *tenure) quorum(s *shard) string {
 	if t.noQuorum {
 		return ""
 	}
 	var members []string
 	for _, r := range s.replicas {
-		members = append(members, r.machine.name)
+		members = append(members, r.machine.node)
 	}
 	return fmt.Sprint(" copies=", copies, " members=", strings.Join(members, ","))
 }
@@ -89,7 +98,7 @@ func (t *tenure) programs(m *machine) []program {
 		flags = append(flags, "--peer-listen", m.host)
 	}
 	return []program{{agent, t.engine.owner(), append([]string{t.Program, "hold", "--insecure", "--servers", strings.Join(t.addresses(), ","),
-		"--node", m.name, "--zone", m.zone, "--address", m.host, "--shards-file", "shards", "--state-file", "state.json",
+		"--node", m.node, "--zone", m.zone, "--address", m.host, "--shards-file", "shards", "--state-file", "state.json",
 		"--health-listen", fmt.Sprint(m.host, ":", healthPort), "--ttl", t.TTL.String(),
 		"--check-time", (t.TTL / 2).String(), "--demote-time", (t.TTL / 5).String(), "--stop-time", (t.TTL / 10).String(),
 	}, flags...)}}
@@ -138,7 +147,7 @@ func (t *tenure) lead(ctx context.Context, m *machine) error {
 }
 
 func (t *tenure) move(ctx context.Context, to *replica) error {
-	return t.ask(ctx, "lease", "move", to.name, to.machine.name)
+	return t.ask(ctx, "lease", "move", to.name, to.machine.node)
 }
 
 func (t *tenure) drain(ctx context.Context, m *machine) (undo func() error, err error) {

@@ -47,7 +47,7 @@ func (s *site) newMachine(name, zone, host string) *machine {
 func (m *machine) installation() string {
 	script := "mkdir " + m.dir + "\n"
 	if m.site.small {
-		script += "mount -t tmpfs -o size=400m,mode=755 none " + m.dir + "\n"
+		script += "mount -t tmpfs -o size=256m,mode=755 none " + m.dir + "\n"
 	}
 	if m != m.site.application {
 		script += fmt.Sprintf("ip netns add %[1]s; ip link add %[1]s type veth peer name eth0 netns %[1]s; ip link set %[1]s master br0 up; "+
@@ -107,6 +107,9 @@ func (m *machine) command(user string, args ...string) *exec.Cmd {
 	}
 	cmd := exec.Command(args[0], args[1:]...)
 	cmd.Dir, cmd.Env = m.dir, []string{"PATH=" + os.Getenv("PATH"), "HOME=" + m.dir}
+	if m.site.small {
+		cmd.Env = append(cmd.Env, "GOMAXPROCS=1")
+	}
 	return cmd
 }
 

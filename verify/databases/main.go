@@ -108,6 +108,7 @@ type options struct {
 	Outage   time.Duration `default:"20s" help:"How long the coordinators are lost for, in the row of that name."`
 	Keep     bool          `help:"Keep the directory, with its logs. It is always kept after a failure."`
 
+	Templates string `hidden:"" help:"A directory in which sites share what is slow to make."`
 	// small is for running many sites at once. All shards share three machines, each has a small disk in memory, and writers are slow.
 	small bool
 }
@@ -157,9 +158,12 @@ func isolate(ctx context.Context, args ...string) *exec.Cmd {
 // patience bounds every wait.
 const patience = 90 * time.Second
 
+// retryEvery is how often [eventually] tries. Many tries start a program, so a small site waits longer.
+var retryEvery = 50 * time.Millisecond
+
 // eventually tries something until it succeeds.
 func eventually(ctx context.Context, try func() error) error {
-	for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
+	for began := time.Now(); ; time.Sleep(retryEvery) {
 		err := try()
 		if err == nil {
 			return nil

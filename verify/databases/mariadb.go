@@ -40,7 +40,9 @@ func (mariadbEngine) pids(r *replica) ([]int, error) { return redisEngine{}.pids
 func (mariadbEngine) url(r *replica) string {
 	return fmt.Sprint("mysql://tenure:secret@127.0.0.1:", r.port)
 }
-func (mariadbEngine) template(s *site) (dir string) { return filepath.Join(s.dir, "mariadb") }
+func (mariadbEngine) template(s *site) (dir string) {
+	return filepath.Join(cmp.Or(s.Templates, s.dir), "mariadb")
+}
 
 // command first puts the empty template in place of data that is to be rebuilt. No binary log is purged, so the holder has all the rest.
 func (e mariadbEngine) command(r *replica) []string {
@@ -56,11 +58,11 @@ func (mariadbEngine) holdFlags(*machine) []string {
 func (mariadbEngine) rebuild(context.Context, *replica) error { return nil }
 
 func (e mariadbEngine) create(ctx context.Context, s *shard) error {
-	dir := e.template(s.site)
-	if _, err := os.Stat(dir); err == nil {
+	dir, template := filepath.Join(s.site.dir, "mariadb.new"), e.template(s.site)
+	if _, err := os.Stat(template); err == nil {
 		return nil
 	}
-	flags := append([]string{"--no-defaults", "--user=root", "--datadir=" + dir}, strings.Fields(mariadbSmall)...)
+	flags := append([]string{"--no-defaults", "--user=root", "--datadir=" + dir, "--tmpdir=" + s.site.dir}, strings.Fields(mariadbSmall)...)
 	users := exec.CommandContext(ctx, "mariadbd", append(flags, "--bootstrap")...)
 	users.Stdin = strings.NewReader(strings.ReplaceAll(mariadbUsers, "; ", ";\n"))
 	return inOrder(
@@ -69,6 +71,12 @@ func (e mariadbEngine) create(ctx context.Context, s *shard) error {
 		},
 		func() error { return rig.Run(users) },
 		func() error { return rig.Run(exec.Command("chown", "-R", e.owner(), dir)) },
+		func() error {
+			if err := os.Rename(dir, template); !errors.Is(err, os.ErrExist) { // Another site may have made it meanwhile.
+				return err
+			}
+			return nil
+		},
 	)
 }
 

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -40,7 +41,7 @@ func orVoid(step func() error) func() error {
 type scene struct {
 	blow
 	verb    verb
-	part    part
+	story   story
 	subject *replica // What the verb is done to.
 	// clients end the sessions that the verb has left open.
 	clients []func()
@@ -95,7 +96,7 @@ func (s *scene) begin() (err error) {
 		s.primary = s.primary.others()[0]
 	}
 	s.standby, s.third = s.primary.others()[0], s.primary.others()[1]
-	s.subject = map[part]*replica{leading: s.primary, confirming: s.standby, lagging: s.third}[s.part]
+	s.subject = map[part]*replica{leading: s.primary, confirming: s.standby, lagging: s.third}[s.story.part]
 	if saves {
 		err = inOrder(
 			func() error { return s.step(s.verb.save, s.verb.script.save) },
@@ -140,6 +141,7 @@ func (s *scene) holder() (holder *replica, err error) {
 	var lease struct{ Holder string }
 	err = eventually(s.ctx, func() error {
 		printed, err := s.tenure().command(s.ctx, "lease", "get", s.primary.name, "--json").Output()
+		s.note("%s", bytes.Join(bytes.Fields(printed), nil))
 		return errors.Join(err, json.Unmarshal(printed, &lease))
 	})
 	for _, r := range s.primary.replicas {

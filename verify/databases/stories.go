@@ -116,6 +116,14 @@ func (c *storiesCommand) Run(ctx context.Context) error {
 		}
 		return nil
 	}
+	templates, err := os.MkdirTemp("", "tenure-templates-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(templates)
+	if err := os.Chmod(templates, 0o755); err != nil {
+		return err
+	}
 	var (
 		running sync.WaitGroup
 		places  = make(chan struct{}, c.Parallel)
@@ -127,7 +135,7 @@ func (c *storiesCommand) Run(ctx context.Context) error {
 			break
 		}
 		running.Go(func() {
-			verdict := c.tell(ctx, s)
+			verdict := c.tell(ctx, s, templates)
 			<-places
 			mu.Lock()
 			defer mu.Unlock()
@@ -144,10 +152,11 @@ func (c *storiesCommand) Run(ctx context.Context) error {
 }
 
 // tell runs one story in namespaces of its own, and prints its verdict.
-func (c *storiesCommand) tell(ctx context.Context, s story) string {
+func (c *storiesCommand) tell(ctx context.Context, s story, templates string) string {
 	began := time.Now()
 	var log strings.Builder
-	cmd := isolate(ctx, "story", s.database, s.verb, string(s.part), s.ending, "--program", c.Program, fmt.Sprint("--keep=", c.Keep))
+	cmd := isolate(ctx, "story", s.database, s.verb, string(s.part), s.ending,
+		"--program", c.Program, "--templates", templates, fmt.Sprint("--keep=", c.Keep))
 	cmd.Stderr = &log
 	printed, err := cmd.Output()
 	outcome, failure := strings.TrimSpace(string(printed)), ""
@@ -177,14 +186,14 @@ func (c *storyCommand) Run(ctx context.Context) (err error) {
 		return fmt.Errorf("there is no story %v", told)
 	}
 	v, _ := verbOf(c.Database, c.Verb)
-	c.Shards, c.small = 1+v.neighbours, true
+	c.Shards, c.small, retryEvery = 1+v.neighbours, true, 500*time.Millisecond
 	s, err := newSite(c.options)
 	if err != nil {
 		return err
 	}
 	manager := &tenure{site: s}
 	s.manager = manager
-	sc := &scene{blow: blow{site: s, ctx: ctx}, verb: v, part: c.Part}
+	sc := &scene{blow: blow{site: s, ctx: ctx}, verb: v, story: told}
 	if err = sc.play(endings[c.Ending]); err == nil {
 		fmt.Println(sc.outcome)
 		return s.close(nil)

@@ -116,6 +116,9 @@ func shippedProxy() (defaults, checks string, err error) {
 
 func (t *tenure) proxy() (string, error) {
 	config, checks, err := shippedProxy()
+	if t.small {
+		checks += " inter 300ms downinter 300ms"
+	}
 	for _, s := range t.shards {
 		config += fmt.Sprintf("listen %[1]s\n\tbind %[2]s\n\toption httpchk GET /primary/%[1]s\n", s.name, s.proxyAddress())
 		for _, r := range s.replicas {

@@ -130,10 +130,14 @@ func (s *scene) shell(r *replica, command string) error {
 	return nil
 }
 
-// restarting kills the subject, does some things and the database's command, and starts it again.
+// restarting kills the subject, does some things and the database's command, and starts it again. Before a crash, the standby that
+// confirmed comes back cut off from the primary, or it would get again all that it has lost.
 func restarting(meanwhile ...func(*scene) error) func(*scene) error {
 	return func(s *scene) error {
 		err := s.kill(s.subject)
+		if s.subject == s.standby && s.story.ending != "move" {
+			err = errors.Join(err, s.standby.machine.cutOffFromReplicas(s.third.machine.host))
+		}
 		for _, step := range meanwhile {
 			err = errors.Join(err, step(s))
 		}
@@ -176,9 +180,7 @@ func (s *scene) replaceMachine() error {
 	s.clients = append(s.clients, func() { _ = lose(old) }) // The story is over for it.
 	end(syscall.SIGKILL, s.application.running["haproxy"])
 	return inOrder(
-		func() error {
-			return rig.Run(exec.Command("sh", "-ec", m.installation()+`find $0 -maxdepth 1 -name '*.port' -exec cp {} $1 \;`, old.dir, m.dir))
-		},
+		func() error { return rig.Run(exec.Command("sh", "-ec", m.installation())) },
 		func() error { return s.tenure().listShards(m, m.replicas) },
 		func() error { return s.engine.rebuild(s.ctx, r) },
 		m.handOver, m.boot, s.configureProxy, s.application.boot,
@@ -205,9 +207,8 @@ func (s *scene) filler() string { return filepath.Join(s.subject.machine.dir, "f
 
 // fillDisk fills the machine's own small disk, and then has the primary write more than a database sets aside.
 func (s *scene) fillDisk() error {
-	var disk syscall.Statfs_t
-	if err := syscall.Statfs(s.subject.machine.dir, &disk); err != nil || !s.small {
-		return errors.Join(err, errors.New("the machine has no disk of its own"))
+	if !s.small {
+		return errors.New("the machine has no disk of its own")
 	}
 	filler, err := os.Create(s.filler())
 	if err != nil {

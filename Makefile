@@ -64,7 +64,7 @@ failover:
 # Each takes up to half an hour. DATABASE is a name in verify/databases/main.go.
 DATABASE ?= redis
 DATABASE_PACKAGES := haproxy iproute2 mariadb-server nftables redis-server postgresql-15 patroni python3-etcd python3-idna etcd-server etcd-client
-.PHONY: database-compare database-faults database-rest database-crowd
+.PHONY: database-compare database-faults database-rest database-crowd database-stories
 database-compare: build
 	$(call need,$(DATABASE_PACKAGES))
 	go run ./verify/databases compare $(DATABASE) $(FLAGS)
@@ -78,6 +78,11 @@ database-rest: build
 database-crowd: build
 	$(call need,$(DATABASE_PACKAGES))
 	go run ./verify/databases crowd $(DATABASE) --shards 300 $(FLAGS)
+
+# Every driver and a set of hooks, through the same stories. FLAGS='--only redis/empty' picks some, and --list names them.
+database-stories: build
+	$(call need,haproxy iproute2 mariadb-server nftables redis-server postgresql-15)
+	go run ./verify/databases stories $(FLAGS)
 
 # Other projects' tests of etcd, against Tenure, and the same random requests to both: as root on Debian 12, in up to
 # an hour. `compat-short` leaves out Patroni, and takes five minutes.

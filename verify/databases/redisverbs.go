@@ -16,7 +16,7 @@ func (redisEngine) administration() administration {
 		"restore-dump": {save: `cli FUNCTION DUMP | head -c -1 >dump; (($(stat -c %s dump) > 50))`, do: `cli -X DUMP FUNCTION RESTORE DUMP REPLACE <dump`},
 		"drop-token":   {do: `cli FUNCTION FLUSH`},
 
-		"hold-lock":        {do: `cli CLIENT PAUSE 600000 WRITE`, undo: `cli CLIENT UNPAUSE || true`},
+		"hold-lock":        {do: `pause() { cli CLIENT PAUSE 3000 WRITE; }; pause; while sleep 1 && pause; do :; done &`},
 		"busy-session":     {do: `cli BLMOVE nothing anything LEFT LEFT 0 & await "cli CLIENT LIST | grep cmd=blmove"`},
 		"fill-connections": {do: `cli CONFIG SET maxclients 50`},
 		"cancel-commit": {then: `try=$'SADD written -1\nWAIT 1 300'; is "$try" 0

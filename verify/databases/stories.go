@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"path"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -94,7 +96,7 @@ func (s story) verdict(failure string) (verdict, issue string) {
 type storiesCommand struct {
 	Only     string `help:"A regular expression for the stories' names, which are DATABASE/VERB/REPLICA/ENDING."`
 	List     bool   `help:"Print the names, and run nothing."`
-	Parallel int    `default:"4" help:"How many at once. Two for each core are not too many."`
+	Parallel int    `help:"How many at once. The default is one for each core."`
 	Program  string `default:"bin/tenure" help:"The build to try."`
 	Keep     bool   `help:"Keep each story's logs. They are always kept after a failure."`
 }
@@ -108,8 +110,8 @@ func (c *storiesCommand) Run(ctx context.Context) error {
 	switch {
 	case len(picked) == 0:
 		return fmt.Errorf("no story's name matches %q", c.Only)
-	case c.Parallel < 1:
-		return errors.New("--parallel must be at least 1")
+	case c.Parallel < 0:
+		return errors.New("--parallel cannot be negative")
 	case c.List:
 		for _, s := range picked {
 			fmt.Println(s)
@@ -126,7 +128,7 @@ func (c *storiesCommand) Run(ctx context.Context) error {
 	}
 	var (
 		running sync.WaitGroup
-		places  = make(chan struct{}, c.Parallel)
+		places  = make(chan struct{}, cmp.Or(c.Parallel, runtime.NumCPU()))
 		mu      sync.Mutex
 		counts  = map[string]int{}
 	)

@@ -88,7 +88,11 @@ func (t *tenure) quorum(s *shard) string {
 
 func (t *tenure) programs(m *machine) []program {
 	if len(m.replicas) == 0 {
-		return []program{{"server", "root", t.server(m).Command(t.Program, "--insecure", "--zone", m.zone, "--witness-dir", m.memory()).Args}}
+		flags := []string{"--insecure", "--zone", m.zone, "--witness-dir", m.memory()}
+		if t.small { // Heartbeats would be most of its work.
+			flags = append(flags, "--election-timeout", "500ms")
+		}
+		return []program{{"server", "root", t.server(m).Command(t.Program, flags...).Args}}
 	}
 	flags := t.engine.holdFlags(m)
 	if t.noQuorum {

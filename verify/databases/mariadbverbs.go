@@ -9,15 +9,17 @@ func (mariadbEngine) administration() administration {
 	// Each row is a transaction, so that the server is far ahead by its count.
 	const ownRows = `$(seq -f 'INSERT INTO app.written VALUES (%g);' -300 -1)`
 	return administration{client, map[string]script{
-		"fill-disk":    {then: `ask "CREATE TABLE app.bulk AS SELECT repeat('x', 1000000) AS b" &`},
-		"reset-log":    {then: `rm $DIR/bin.*`},
+		"fill-disk": {then: `ask "CREATE TABLE app.bulk AS SELECT repeat('x', 1000000) AS b" &`},
+		// The rig rebuilds a server from the holder's binary log, so one that may come to lead must keep that.
+		"reset-log":    {at: []part{leading, lagging}, then: `rm $DIR/bin.*`},
 		"damage-log":   {then: `log=$(ls $DIR/relay.0* $DIR/bin.0* -t 2>/dev/null | head -1) || true; truncate -s $(($(stat -c %s $log) * 2 / 3)) $log`},
 		"name-another": {},
 
-		"write-locally":   {do: `ask "` + ownRows + `" || ! is 'SELECT count(*) FROM app.written WHERE n < 0' 0`},
-		"promote-by-hand": {do: `ask "STOP SLAVE; RESET SLAVE ALL; SET GLOBAL read_only = 0; ` + ownRows + `" || ! is 'SELECT count(*) FROM app.written WHERE n < 0' 0`},
-		"restore-dump":    {at: anywhere, save: `mariadb-dump $at -u tenure --databases tenure >dump; grep INSERT dump`, do: `mariadb $at -u tenure <dump`},
-		"drop-token":      {at: anywhere, do: `ask 'DROP DATABASE tenure'`},
+		"write-locally": {do: `ask "` + ownRows + `" || ! is 'SELECT count(*) FROM app.written WHERE n < 0' 0`},
+		"promote-by-hand": {do: `await "ask 'STOP SLAVE; RESET SLAVE ALL; SET GLOBAL read_only = 0'"
+			ask "` + ownRows + `" || ! is 'SELECT count(*) FROM app.written WHERE n < 0' 0`},
+		"restore-dump": {at: anywhere, save: `mariadb-dump $at -u tenure --databases tenure >dump; grep INSERT dump`, do: `mariadb $at -u tenure <dump`},
+		"drop-token":   {at: anywhere, do: `ask 'DROP DATABASE tenure'`},
 
 		"hold-lock":        {do: `ask 'FLUSH TABLES WITH READ LOCK; SELECT SLEEP(600)' & sleeping`},
 		"lock-token":       {at: anywhere, do: `ask 'LOCK TABLES tenure.epoch WRITE; SELECT SLEEP(600)' & sleeping`},

@@ -28,6 +28,7 @@ type site struct {
 	manager manager
 
 	coordinators, machines []*machine
+	replaced               []*machine // Those that are no part of it any more.
 	shards                 []*shard
 	application            *machine // It has our own network.
 }
@@ -140,7 +141,7 @@ func (s *site) connect() error {
 
 // close is given the run's error, and keeps the directory if there is one.
 func (s *site) close(err error) error {
-	for _, m := range s.all() {
+	for _, m := range append(s.all(), s.replaced...) {
 		m.signal(syscall.SIGKILL)
 		m.awaitEnd()
 		if s.small { // Its disk ends with us, so only the logs are kept.

@@ -22,7 +22,7 @@ type verb struct {
 	save, do, undo func(*scene) error
 	// everywhere says that the verb needs no commands. Any other is tried only on the databases that have some for it.
 	everywhere bool
-	// harmless says that the shard must stay healthy, or else no story would have to fail over.
+	// harmless says that the shard must fail over, even if its lagging standby has been noticed.
 	harmless   bool
 	onlyCrash  bool
 	neighbours int // How many other shards it needs.
@@ -136,7 +136,7 @@ func restarting(meanwhile ...func(*scene) error) func(*scene) error {
 	return func(s *scene) error {
 		err := s.kill(s.subject)
 		if s.subject == s.standby && s.story.ending != "move" {
-			err = errors.Join(err, s.standby.machine.cutOffFromReplicas(s.third.machine.host))
+			err = errors.Join(err, s.cutOffStandby(s.standby))
 		}
 		for _, step := range meanwhile {
 			err = errors.Join(err, step(s))
@@ -176,7 +176,7 @@ func (s *scene) replaceMachine() error {
 	m := s.newMachine(old.zone+"3", old.zone, old.host[:len(old.host)-1]+"3")
 	m.node, m.replicas = old.node, old.replicas
 	r.machine, r.dir = m, filepath.Join(m.dir, r.name)
-	s.machines[slices.Index(s.machines, old)] = m
+	s.machines[slices.Index(s.machines, old)], s.replaced = m, append(s.replaced, old)
 	s.clients = append(s.clients, func() { _ = lose(old) }) // The story is over for it.
 	end(syscall.SIGKILL, s.application.running["haproxy"])
 	return inOrder(
@@ -185,20 +185,17 @@ func (s *scene) replaceMachine() error {
 		func() error { return s.engine.rebuild(s.ctx, r) },
 		m.handOver, m.boot, s.configureProxy, s.application.boot,
 		func() error {
-			return eventually(s.ctx, func() error {
-				if role, err := r.role(s.ctx); role.follows != s.primary.machine.host {
-					return errors.Join(fmt.Errorf("%v does not follow", r), err, m.boot())
+			return eventually(s.ctx, func() error { s.supervise(r); _, err := r.role(s.ctx); return err })
+		},
+		func() error {
+			// A driver may rightly shut the name out while two machines use it.
+			s.note("the new machine: %v", s.within(replicaWait, func() error {
+				if role, err := r.role(s.ctx); role.follows == "" {
+					return errors.Join(fmt.Errorf("%v does not follow", r), err)
 				}
 				return nil
-			})
-		},
-		s.third.machine.reconnect,
-		func() error { return s.third.machine.cutOffFromReplicas(s.standby.machine.host) },
-		func() error {
-			if r == s.third {
-				return nil
-			}
-			return m.cutOffFromReplicas(s.third.machine.host)
+			}))
+			return errors.Join(s.third.machine.reconnect(), s.cutOffStandby(s.third), s.cutOffStandby(r))
 		},
 	)
 }

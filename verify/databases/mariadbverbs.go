@@ -25,9 +25,10 @@ func (mariadbEngine) administration() administration {
 		"lock-token":       {at: anywhere, do: `ask 'LOCK TABLES tenure.epoch WRITE; SELECT SLEEP(600)' & sleeping`},
 		"busy-session":     {do: `AS=app ask 'BEGIN; INSERT INTO app.written VALUES (-1); SELECT SLEEP(600)' & sleeping`},
 		"fill-connections": {},
-		"cancel-commit": {then: `try='INSERT IGNORE INTO app.written VALUES (-1)'; find="SELECT id FROM information_schema.processlist WHERE info = '$try'"
-			(AS=app ask "$try" && touch confirmed) & await '[[ $(ask "$find") ]]'; sleep 0.3; ask "KILL QUERY $(ask "$find")"
-			if timeout 2 mariadb $at -u app -e "$try"; then touch confirmed; fi`},
+		// Only the first commit of a group waits for a standby, and the others wait for that one.
+		"cancel-commit": {then: `ask 'INSERT INTO app.written VALUES (-1)' && touch confirmed &
+			cancel() { for id in $(ask "SELECT id FROM information_schema.processlist WHERE state LIKE '%semi-sync%'"); do ask "KILL QUERY $id" || true; done; }
+			await "cancel; ! kill -0 $!"`},
 
 		"undo-quorum":       {do: `ask 'SET GLOBAL rpl_semi_sync_master_enabled = 0, GLOBAL rpl_semi_sync_slave_enabled = 0'`},
 		"weaken-commits":    {do: `ask 'SET GLOBAL rpl_semi_sync_master_timeout = 1, GLOBAL sync_binlog = 0'`, undo: `ask 'SET GLOBAL sync_binlog = 1' || true`},

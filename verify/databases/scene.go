@@ -135,7 +135,9 @@ func (s *scene) cutOffStandby(r *replica) error {
 
 // staysHealthy reports whether `health --strict` passes once Tenure has had time to notice. A harmless verb needs no such word.
 func (s *scene) staysHealthy() bool {
-	time.Sleep(noticeTime)
+	if !s.verb.onlyCrash {
+		time.Sleep(noticeTime)
+	}
 	err := s.healthy()
 	s.note("health --strict: %v", err)
 	return err == nil || s.verb.harmless

@@ -23,7 +23,8 @@ type verb struct {
 	// everywhere says that the verb needs no commands. Any other is tried only on the databases that have some for it.
 	everywhere bool
 	// harmless says that the shard must fail over, even if its lagging standby has been noticed.
-	harmless   bool
+	harmless bool
+	// onlyCrash says that a crash follows at once, and no other ending.
 	onlyCrash  bool
 	neighbours int // How many other shards it needs.
 

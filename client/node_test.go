@@ -283,10 +283,12 @@ func TestACandidateForThousandsOfShardsGetsThemAll(t *testing.T) {
 		receive(t, leases)
 	}
 	check(t, node.Close(patient(t)))
-	status, err := c.Cluster.Status(patient(t), &pb.StatusRequest{})
-	check(t, err)
-	if status.Leases != 0 || status.Unled != 0 {
-		t.Errorf("after Close there are %d leases and %d unled shards", status.Leases, status.Unled)
+	for ctx, unled := patient(t), 0; unled != len(candidacies); time.Sleep(10 * time.Millisecond) { // They are unled until they are retired.
+		status, err := c.Cluster.Status(ctx, &pb.StatusRequest{})
+		check(t, err)
+		if unled = int(status.Unled); status.Leases != 0 {
+			t.Fatalf("after Close there are %d leases", status.Leases)
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"fmt"
+	"net/url"
 	"slices"
 	"testing"
 	"time"
@@ -18,6 +19,10 @@ import (
 
 func proofOf(role, name string, lifetime time.Duration) credentials.AuthInfo {
 	cert := &x509.Certificate{Subject: pkix.Name{CommonName: name, OrganizationalUnit: []string{role}}, NotAfter: time.Now().Add(lifetime)}
+	if certs.Role(role).TakesPrefixes() {
+		all, _ := url.Parse(certs.AllShardsURI) // It is a constant.
+		cert.URIs = []*url.URL{all}
+	}
 	return credentials.TLSInfo{State: tls.ConnectionState{HandshakeComplete: true, PeerCertificates: []*x509.Certificate{cert}}}
 }
 

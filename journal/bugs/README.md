@@ -1,7 +1,7 @@
 # Bugs
 
 Each bug has a page: how it showed, its cause, the fix and its test, what that cost, and the wrong guesses.
-[The known issues](../../docs/known-issues.md) list the open ones, worst first.
+[The known issues](../../README.md#known-issues) list the open ones, worst first.
 
 ## Open, wholly or in part
 

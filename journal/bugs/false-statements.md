@@ -1,6 +1,6 @@
 # false-statements: the documents said things that were not true of the code
 
-**Fixed.** A reading of every page against the code found twelve. Where the code was at fault the promise stands, and the bug is fixed or is among [the known issues](../../docs/known-issues.md). Found by a reviewer of `e249da6`.
+**Fixed.** A reading of every page against the code found twelve. Where the code was at fault the promise stands, and the bug is fixed or is among [the known issues](../../README.md#known-issues). Found by a reviewer of `e249da6`.
 
 | page | said | now |
 |---|---|---|

@@ -412,7 +412,7 @@ These changes may need action:
 
 ## Since e249da6
 
-**Every version from `42fbd0b` to `e249da6`, `254aa6c` among them, could form two majorities, with honest disks. Replace them.** The bugs that are still open are in [the README](../../docs/known-issues.md).
+**Every version from `42fbd0b` to `e249da6`, `254aa6c` among them, could form two majorities, with honest disks. Replace them.** The bugs that are still open are in [the README](../../README.md#known-issues).
 No run on 1,000 machines was made, of this version or any other. This one has been run [on up to 500](../../docs/evidence/performance.md).
 
 ### What an operator must now do differently

@@ -16,7 +16,7 @@ This was a page of the manual, and is kept whole as it stood at `404742ec`. [The
 | `make mutants` | [plants real bugs](#planted-bugs), one to a build, and fails unless each is found |
 | `make hostile` | 10,000 seeds of [clusters with a sick minority](#hostile-clusters) (`CLUSTERS=100000` for more) |
 | `make acceptance` | PostgreSQL, Prometheus and other people's software against ours, as root |
-| `make known` | the [known issues](../../docs/known-issues.md) whose tests are too slow for CI |
+| `make known` | the [known issues](../../README.md#known-issues) whose tests are too slow for CI |
 | `make audit` | one seed of [the independent check](../runs/audit.md) of every promise |
 | `make scenarios` | the workloads in `workloads/reshaping` and `workloads/fleet`; see [below](#scenarios) |
 | `tenure-lab run`, `campaign` | real processes under load and faults; see [lab.md](../../docs/evidence/lab.md) |

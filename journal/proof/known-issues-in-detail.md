@@ -1,6 +1,6 @@
 # Known issues
 
-This is the list as it stood at `404742ec`, kept for its figures and conditions. [The manual](../../docs/known-issues.md) has the present list.
+This is the list as it stood at `404742ec`, kept for its figures and conditions. [The manual](../../README.md#known-issues) has the present list.
 
 These bugs are open, worst first. A name that is a link leads to the cause, and to what has been tried. An entry that names no test has none yet.
 A named test is [expected to fail](../../verify/known/known.go): `TENURE_KNOWN=fail go test -run NAME ./FOLDER` shows the bug, with `-tags acceptance` if the name has that word.

@@ -5,7 +5,7 @@ This was a page of the manual, and is kept whole as it stood at `404742ec`, for 
 Each promise, the code that keeps it, and what checks it. Code is under `internal/`, and scripts are in
 `internal/core/replica/testdata/scripts`. Beyond the tests named here, [the simulator](../../docs/evidence/testing.md) checks them in a model of the
 servers' surroundings, [power cuts](../../docs/evidence/testing.md#power-cuts) in real servers on disks that forget, and [the lab](../../docs/evidence/lab.md) and [the audit](../../docs/evidence/testing.md#the-audit) against what real clients saw. Each says what it leaves out.
-Where the code falls short of a promise, that is a bug, and is among [the known issues](../../docs/known-issues.md).
+Where the code falls short of a promise, that is a bug, and is among [the known issues](../../README.md#known-issues).
 
 ## The promises
 
@@ -152,7 +152,7 @@ While the needed majorities are up and connected, requests complete within 2 s. 
   `TestWithNoMajorityEveryCallIsRefusedInTime`.
 
 That includes the caller's retries: during an election a unary call is refused, and must be sent again. Keep `--election-timeout` well below 2 s.
-This is the promise that is broken most often. [The known issues](../../docs/known-issues.md#healthy-nodes-lose-leases-or-a-request-takes-over-2-s) and [the limits of sizing](../../docs/operate/sizing.md#what-happens-with-less) have each way that we know of.
+This is the promise that is broken most often. [The known issues](../../README.md#healthy-nodes-lose-leases-or-a-request-takes-over-2-s) and [the limits of sizing](../../docs/operate/sizing.md#what-happens-with-less) have each way that we know of.
 
 ### Slowness costs time, and not progress
 
@@ -162,7 +162,7 @@ Servers whose disks are slow, or that run in slices under a CPU quota, elect a l
 elected, renewals wait for no disk. A write whose commit takes over 1.8 s is
 answered `OUTCOME_UNKNOWN` and goes on, and a retry with the same request id, at the same server, gets its outcome.
 
-[The known issues](../../docs/known-issues.md) have the bugs that break this, none of which gives a wrong answer. Two things are by design.
+[The known issues](../../README.md#known-issues) have the bugs that break this, none of which gives a wrong answer. Two things are by design.
 
 - A leader whose whole process is frozen for 100 ms, or whose loop is for its half second, is replaced though it may be healthy.
 - Nodes [go round a follower](../../docs/design/architecture.md#where-a-nodes-calls-go) that is dead, starved or losing packets, which holds its calls for about 0.1 s. They try it again every 5 s.

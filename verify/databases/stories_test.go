@@ -21,9 +21,6 @@ func read(t *testing.T, name string) string {
 
 func TestEachExceptionNamesAStoryAndAKnownIssue(t *testing.T) {
 	issues := read(t, "README.md")
-	if page, err := os.ReadFile("../../docs/known-issues.md"); err == nil {
-		issues += string(page)
-	}
 	for _, e := range exceptions {
 		if !strings.Contains(issues, "\n- **["+e.issue+"](") {
 			t.Errorf("%s is not among the known issues", e.issue)

@@ -1,4 +1,4 @@
-// Package known marks a test as expected to fail, for a bug that docs/known-issues.md lists.
+// Package known marks a test as expected to fail, for a bug that the README lists.
 //
 // Such a test is written as if the bug were fixed, but reports the bug's symptom to its mark:
 //
@@ -30,7 +30,7 @@ type Mark struct {
 
 // Bug marks a test that shows the named bug in every run. The test fails if it ends and has not.
 func Bug(t testing.TB, name string) *Mark {
-	return mark(t, name, t.Errorf, "%s no longer shows: if it is fixed, remove this mark and its line in docs/known-issues.md")
+	return mark(t, name, t.Errorf, "%s no longer shows: if it is fixed, remove this mark and its line in the README")
 }
 
 // Assumption marks a test that breaks an assumption of docs/guarantees.md, to show that it is needed. The test fails if no harm comes of that.

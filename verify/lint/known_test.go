@@ -9,7 +9,7 @@ import (
 )
 
 func TestEachExpectedFailureIsAKnownIssue(t *testing.T) {
-	eachMarkIsListed(t, "Bug|Sometimes|ByHand", "\n- **[NAME](../journal/bugs/NAME.md)", "docs/known-issues.md")
+	eachMarkIsListed(t, "Bug|Sometimes|ByHand", "\n- **[NAME](journal/bugs/NAME.md)", "README.md")
 }
 
 func TestEachBrokenAssumptionHasAProof(t *testing.T) {

@@ -1,6 +1,6 @@
 # One follower's syncs take a second, and then the leader loses power, so that every election and every commit
 # needs the slow disk. Writes are slow or refused with a hint; handovers are still timed.
-# In its last run in full a timed request waited for 5.9 s, so it is expected to fail: see full-size-waits in docs/known-issues.md.
+# In its last run in full a timed request waited for 5.9 s, so it is expected to fail: see full-size-waits in the README.
 #   bin/tenure-lab run workloads/fleet/slow-follower-leader-lost.yaml
 name: slow-follower-leader-lost
 seed: 1

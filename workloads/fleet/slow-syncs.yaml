@@ -1,6 +1,6 @@
 # Every sync of every server takes a second, for more than two leases. Renewals wait for no disk, and the leader
 # stays. Writes are slow or refused with a hint; handovers are still timed, so the log must keep moving.
-# In its last run in full a timed request waited for 7 s, so it is expected to fail: see full-size-waits in docs/known-issues.md.
+# In its last run in full a timed request waited for 7 s, so it is expected to fail: see full-size-waits in the README.
 #   bin/tenure-lab run workloads/fleet/slow-syncs.yaml
 name: slow-syncs
 seed: 1

@@ -1,7 +1,7 @@
 # Both followers run for 40 ms in every 100, as under a container's CPU quota, and the leader loses power before
 # they have had time to adapt. One of them must carry the fleet. Writes are slow or refused with a hint; handovers are
 # still timed.
-# Its last run in full had a wait of 2.2 s, so it is expected to fail: see full-size-waits in docs/known-issues.md.
+# Its last run in full had a wait of 2.2 s, so it is expected to fail: see full-size-waits in the README.
 #   bin/tenure-lab run workloads/fleet/throttled-leader-lost.yaml
 name: throttled-leader-lost
 seed: 1

@@ -1,6 +1,6 @@
 # Three hosts. The leader's disk stalls, every disk is slow, and then the leader is lost while the others are under a CPU
 # quota. Under the last two, writes are slow or refused with a hint, and handovers take several syncs.
-# So it is expected to fail on its waits: see full-size-waits in docs/known-issues.md.
+# So it is expected to fail on its waits: see full-size-waits in the README.
 name: slow-servers
 seed: 1
 duration_s: 110

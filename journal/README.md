@@ -107,6 +107,7 @@ Older entries use older names: *desk* is now the dispatcher, *office* the leader
 | [postgres-driver](databases/postgres-driver.md) | PostgreSQL always starts as a standby, confirms nothing before the quorum has the token, and signs its timelines | stands | `examples/postgres`, `1a45d445` |
 | [redis](databases/redis.md) | marks in a function library order Redis's replicas after a restart, and standbys log in by the token | stands |  |
 | [one-contract](databases/one-contract.md) | a driver observes on the connection that acts, and one pure function judges | stands |  |
+| [stories](databases/stories.md) | every driver and a set of hooks go through one table of verbs, with a standby that lags | stands |  |
 | [mariadb](databases/mariadb.md) | MariaDB rolls back what no standby confirmed, and a commit that waits is ended by killing the server | stands |  |
 | [two-primaries-under-hold](databases/two-primaries-under-hold.md) | no release while a promotion may take effect | stands |  |
 | [one-hold-for-a-machine](databases/one-hold-for-a-machine.md) | one watchdog serves all of a node's leases, hooks queue, and a standby that has not led is left alone | stands, but [standbys under hooks are watched again](bugs/hand-promotion-stays.md) |  |

@@ -2,7 +2,7 @@
 
 **Problem.** The drivers survived 200 random kills, cuts and wipes each. Model testers then lost confirmed writes on all three with ordinary commands, such as a restored dump or a promotion by hand. At least six bugs of the deleted PostgreSQL example had come back, because their tests went with it. Each driver's own tests knew only that driver's past.
 
-**Decision.** `verify/databases stories` crosses 29 verbs with the replica that they are done to, and with three endings. That makes 631 stories, on the three drivers and on a set of hooks around Redis. Each runs real servers and a real `tenure hold`, in namespaces of its own.
+**Decision.** `verify/databases stories` crosses 30 verbs with the replica that they are done to, and with three endings. That makes 631 stories, on the three drivers and on a set of hooks around Redis. Each runs real servers and a real `tenure hold`, in namespaces of its own.
 
 1. One standby is cut off from the primary until it lacks a confirmed write. Otherwise a wrong choice would lose nothing.
 2. The verb is done. A verb that does not have its effect makes the story void, which fails the run.

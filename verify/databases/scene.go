@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -57,14 +58,23 @@ var endings = map[string]func(*scene) error{
 
 // play begins with a standby that lags, since a wrong choice would otherwise lose nothing.
 func (s *scene) play(ending func(*scene) error) error {
+	var stalled error // It is told last, since an exception for it must hide no loss.
 	return inOrder(
 		orVoid(s.begin),
 		orVoid(s.lag),
 		orVoid(func() error { return s.step(s.verb.do, s.verb.script.do) }),
-		func() error { return ending(s) },
+		func() error {
+			err := ending(s)
+			if err != nil && strings.HasPrefix(err.Error(), noFailover) {
+				stalled, err = err, nil
+				s.note("%v", stalled)
+			}
+			return err
+		},
 		s.recover,
 		s.noneLost,
 		s.contentsAgree,
+		func() error { return stalled },
 	)
 }
 

@@ -308,3 +308,14 @@ Twenty-seven expected failures had become limits. A limit is what no participant
 [census-waits](../bugs/census-waits.md) stays a limit for the cases that have a proof. Its untraced pauses had left every list, and are now the known issue censuses-pause.
 Of the other eighteen, four more are the price of safety, nine need a quicker disk, link or processor, two cannot be known without logging renewals, and three are contracts that the manual states: `Join`'s wait, a newcomer's silent port, and a full disk.
 One corner of [power-cut-beside-a-vanished-voter](../bugs/power-cut-beside-a-vanished-voter.md), with six voters, may have a cure.
+
+## With version 11
+
+Each of these was wrong under a rule that version 11 changes on purpose.
+
+| test | the rule | what it requires in its place |
+|---|---|---|
+| `TestAShardWhoseCandidatesHaveAllDiedIsUnled`, `TestACandidateForThousandsOfShardsGetsThemAll` | a shard whose nodes have stopped is unled | that it is counted, and in the first that retiring it ends that |
+| the simulator's list of leases | a record outlasts its shard's nodes | that such a shard is listed, as one with a quorum is |
+| `TestAnImportThatLeavesLessThanItsSourceHasFails` | a finished import brings no key back unasked | that refusal first, and the old one under `--overwrite` |
+| the operator of `verify/powercut` | [a census waits for damaged data](../bugs/census-excuses-a-voter.md) | it accepts the risk if the servers wait only for a disk that the run has spoilt, and that is set aside as not whole. Seed 29 rolled a disk back and cut another server's power 0.3 s later, and the cluster waited. Any other wait still fails the run |

@@ -146,7 +146,8 @@ func TestAnImportThatLeavesLessThanItsSourceHasFails(t *testing.T) {
 	matches(t, fmt.Sprint(i.runAround(func() { i.to.delete("/app/leader") })), "check the copy")
 	must(i.to.LeaseRevoke(t.Context(), &etcd.LeaseRevokeRequest{ID: lease}))
 	must(i.to.LeaseGrant(t.Context(), &etcd.LeaseGrantRequest{ID: lease, TTL: 300}))
-	i.run().fails("600 s in etcd, and of 300 s in Tenure")
+	i.run().fails("Tenure lacks 1 key")
+	i.run("--overwrite").fails("600 s in etcd, and of 300 s in Tenure")
 }
 
 func TestAnImportRepeatsNoRevisionAndDisturbsNoWatch(t *testing.T) {

@@ -83,14 +83,22 @@ func (r *run) rollBackApart(dice *rand.Rand, voters []*pb.Server) {
 	r.awaitAllApplied(voters)
 }
 
-// acceptRisk is the operator's answer to servers that have lost power, and wait only for one that has come back empty.
+// acceptRisk is the operator's answer to servers that have lost power, and wait only for one that has come back empty, or for one whose
+// disk this run has spoilt and that has set it aside as damaged.
 func (r *run) acceptRisk() {
-	emptied := r.emptied.Load()
-	if calm := r.calmSince.Load(); emptied == nil || calm == nil || time.Since(*calm) < time.Second {
+	if calm := r.calmSince.Load(); calm == nil || time.Since(*calm) < time.Second {
 		return
 	}
+	damaged := func(a *pb.Aside) bool {
+		_, spoilt := r.spoilt.Load(a.ServerId)
+		return spoilt && !a.Whole
+	}
 	for _, m := range r.machines() {
-		if slices.Equal(r.describe(m).GetAwaits(), []string{emptied.name}) {
+		awaits := r.describe(m).GetAwaits()
+		if len(awaits) != 1 {
+			continue
+		}
+		if lost := r.machine(awaits[0]); lost == r.emptied.Load() || slices.ContainsFunc(r.describe(lost).GetAsides(), damaged) {
 			r.count(RisksAccepted)
 			_ = r.callAt(m, func(ctx context.Context, server pb.ClusterServiceClient) error {
 				_, err := server.AcceptRisk(ctx, &pb.AcceptRiskRequest{})

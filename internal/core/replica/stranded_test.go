@@ -50,5 +50,7 @@ func TestAShardWhoseCandidatesHaveAllDiedIsUnled(t *testing.T) {
 		ask(&pb.StandRequest{Node: node, Incarnation: incarnation, WithdrawAll: true})
 		ask(&pb.DeregisterRequest{Node: node, Incarnation: incarnation})
 	}
-	unled("after both have stopped in good order", 0)
+	unled("after both have stopped in good order", 1)
+	ask(&pb.RetireRequest{Shards: []string{shard}, IfNoneSince: new(s.Leader().Status().Cluster.Revision)})
+	unled("after it has been retired", 0)
 }

@@ -333,6 +333,7 @@ func page(names []string, r listRequest) (listed []string, next string) {
 
 func (s *state) listLeases(r *pb.ListLeasesRequest) *pb.ListLeasesResponse {
 	shards := slices.AppendSeq(slices.Collect(maps.Keys(s.leases)), maps.Keys(s.leftBy))
+	shards = slices.AppendSeq(shards, maps.Keys(s.orphaned))
 	for c := range s.unfit {
 		shards = append(shards, c.shard)
 	}

@@ -182,7 +182,7 @@ func (t *Table) dropKnownOfRetired(id lease.ShardID) {
 func (t *Table) RefuseForget(r *pb.ForgetRequest) *pb.Refusal {
 	switch n := t.NodeNamed(r.Node); {
 	case n == nil:
-		return t.NoSuchNode(r.Node)
+		return t.NoSuchNode(r.Node, nil)
 	case overtaken(r.IfNoneSince, t.dateForForget(n)):
 		return tooLate("node "+r.Node, false)
 	case n.Expected():

@@ -65,8 +65,9 @@ func least(known []spelling) string {
 }
 
 // NoSuchNode is the refusal of an order for a name that the table lacks.
-func (t *Table) NoSuchNode(name string) *pb.Refusal {
-	if known := t.spelt[word{fold(name), false}]; len(known) > 0 {
+// Only a caller that may see every shard is told of another spelling, which may be of another team's node.
+func (t *Table) NoSuchNode(name string, within pb.Prefixes) *pb.Refusal {
+	if known := t.spelt[word{fold(name), false}]; len(known) > 0 && within.All() {
 		return pb.Refuse(pb.Reason_NOT_FOUND, "there is no node %s, but there is %s, which differs only in case", name, least(known))
 	}
 	return pb.Refuse(pb.Reason_NOT_FOUND, "there is no node %s; `tenure node list` has their names", name)

@@ -60,7 +60,7 @@ func (t *Table) Drain(r *pb.DrainRequest) *pb.Refusal {
 	}
 	n := t.NodeNamed(r.Node)
 	if n == nil {
-		return t.NoSuchNode(r.Node)
+		return t.NoSuchNode(r.Node, nil)
 	}
 	if overtaken(r.IfNoneSince, n.DrainedAt) {
 		return tooLate("the drain of node "+r.Node, n.Drained != r.Undo)

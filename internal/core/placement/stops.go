@@ -21,16 +21,19 @@ func (c Explainer) WhyNotStop(now mono.Instant, id lease.ShardID, stop Stop) str
 	s, record := c.leaderState.Shard(id), c.leaderState.Record(id)
 	losesHolder := s.Token != 0 && stop.Nodes[s.Holder] && c.leaderState.Glance(now, s.Holder).Live
 	concerned, awaited := losesHolder, lease.NodeID(0)
+	unled := s.Token == 0 || s.Revoked() || !c.leaderState.Glance(now, s.Holder).Live // A pause or a lease only delays the choice.
 	for i, each := range s.Candidates {
 		if stop.Nodes[each.Node] && c.conditionOf(now, id, each) != pb.Replica_DOWN { // To stop what is down makes nothing worse.
 			concerned = concerned || c.conditionOf(now, id, each) != pb.Replica_NEEDS_REBUILD
-			if s.Token == 0 && c.counts(now, id, &s.Candidates[i]) && !c.leaderState.PinnedElsewhere(s, each.Node) {
+			if unled && c.counts(now, id, &s.Candidates[i]) {
 				awaited = each.Node
 			}
 		}
 	}
-	handingOver := s.Ending == lease.HandedOver && now.Sub(s.VacatedAt()) < timing.ReplicaWait
+	handingOver := s.Token == 0 && s.Ending == lease.HandedOver && now.Sub(s.VacatedAt()) < timing.ReplicaWait
 	switch {
+	case s.Retired && losesHolder && !s.Revoked():
+		return fmt.Sprintf("%s leads it, and it is retired, so it would have no successor", c.leaderState.Node(s.Holder).Name)
 	case s.Retired:
 		return ""
 	case awaited != 0 && !handingOver:

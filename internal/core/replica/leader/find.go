@@ -37,7 +37,7 @@ func (d *describer) findLeases(c *pb.Call) *pb.Answer {
 		}
 		page.Leases, after = d.riskyAfter(after, req, search)
 	case n == nil || !shows(c, n):
-		return d.leaderState.NoSuchNode(req.Node).Answer()
+		return d.leaderState.NoSuchNode(req.Node, c.Within()).Answer()
 	default:
 		page.Leases, after = d.heldAfter(after, n, req)
 	}

@@ -51,7 +51,7 @@ func (d *describer) nodesToStop(c *pb.Call, stop *pb.Stop) (nodes []*lease.Node,
 	for _, name := range stop.Nodes {
 		n := d.leaderState.NodeNamed(name)
 		if n == nil || !shows(c, n) {
-			return nil, d.leaderState.NoSuchNode(name)
+			return nil, d.leaderState.NoSuchNode(name, c.Within())
 		}
 		nodes = append(nodes, n)
 	}

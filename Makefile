@@ -187,7 +187,7 @@ scenarios: build next
 
 # The expected failures that are too slow for CI, with what each shows. The full-size one runs only as root on 32 cores.
 known: build
-	TENURE_KNOWN=all go test -tags acceptance -p 1 -parallel 1 -count 1 -timeout 30m -v -run 'FullSizeWorkloads|StartsOnNarrowLinks|TooNarrowForAFailover|LargeReadsAreAllAnswered|OnACrowdedMachine|DeletesMakeRoom|SettleOnTwoCores' ./client ./verify/e2e ./verify/databases
+	TENURE_KNOWN=all go test -tags acceptance -p 1 -parallel 1 -count 1 -timeout 30m -v -run 'FullSizeWorkloads|LargeFleetRestartsInTime|LeadersRegionFreezes|QuickWithManyCandidates|StartsOnNarrowLinks|TooNarrowForAFailover|LargeReadsAreAllAnswered|OnACrowdedMachine|DeletesMakeRoom|SettleOnTwoCores' ./client ./verify/e2e ./verify/databases
 
 # Other people's software against ours, as root.
 ACCEPTANCE_PACKAGES := chromium curl dnsmasq-base fonts-inter jq nftables postgresql-15 procps prometheus \

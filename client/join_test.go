@@ -12,7 +12,7 @@ import (
 
 // Whenever it ends it has a hint, so a caller that wants the refusal in 2 s has it by a context of 2 s.
 func TestAJoinWithNoMajorityIsRefusedInTime(t *testing.T) {
-	bug := known.Limit(t, "join-waits")
+	bug := known.Bug(t, "join-waits")
 	c := newCluster(t)
 	c.stop(c.founders[:2]...)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)

@@ -67,11 +67,77 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [mariadb-retry-confirms-a-lost-row](mariadb-retry-confirms-a-lost-row.md) | a new MariaDB primary answers a retry by a row that only it has | open |
 | [mariadb-needs-a-rebuild](mariadb-needs-a-rebuild.md) | a MariaDB that is killed in its promotion has forked by its token | open |
 | [stay-costs-an-election](stay-costs-an-election.md) | a transfer to the sitting leader costs an election after one that failed | open |
+| [drain-approves-a-paused-shard](drain-approves-a-paused-shard.md) | a drain succeeds for the only complete standby of a paused shard that has no primary | open |
+| [restored-drain-cannot-be-rebuilt](restored-drain-cannot-be-rebuilt.md) | after a restore, the advice about a node that was drained does nothing, or loses writes | open |
+| [gaps-before-the-upgrade](gaps-before-the-upgrade.md) | a new version's safeguards begin only with `cluster upgrade` | open |
+| [election-clears-a-bad-standby](election-clears-a-bad-standby.md) | a new leader takes a standby that was known to be bad for a sound one | open |
+| [restored-cluster-is-healthy](restored-cluster-is-healthy.md) | a restored cluster is healthy though no node has returned | open |
+| [machines-differ-unseen](machines-differ-unseen.md) | a copied address goes unseen until a failover stops all writes | open |
+| [restarted-primary-stays-primary](restarted-primary-stays-primary.md) | a primary that has restarted as a standby keeps its lease | open |
+| [health-misses-dead-replicas](health-misses-dead-replicas.md) | under hooks, a standby that hangs counts as sound | open |
+| [clients-cannot-reach-the-primary](clients-cannot-reach-the-primary.md) | a primary that its clients cannot reach stays | open |
+| [unreachable-sponsors-count](unreachable-sponsors-count.md) | a shard counts as covered though its holder cannot reach a sponsor | open |
+| [router-keeps-an-old-map](router-keeps-an-old-map.md) | a router keeps the map of a history that has been lost | open |
+| [digests-have-gaps](digests-have-gaps.md) | a state that differs is found late, and some records are never compared | open |
+| [drain-counts-are-inexact](drain-counts-are-inexact.md) | a large drain understates its stranded shards | open |
+| [upgrade-steps-are-untrue](upgrade-steps-are-untrue.md) | `tenure version` passes an environment that the service refuses | open |
+| [nodes-believe-a-banned-server](nodes-believe-a-banned-server.md) | only servers refuse a banned server's certificate | open |
+| [backups-need-a-key](backups-need-a-key.md) | a backup is neither encrypted nor signed by default | open |
+| [banned-node-fills-a-sponsor](banned-node-fills-a-sponsor.md) | one node can make a sponsor refuse every true holder | open |
+| [one-node-stops-grants](one-node-stops-grants.md) | one node's false stamp stops grants | open |
+| [ban-limits](ban-limits.md) | a ban can be forgotten, or fail to apply | open |
+| [drivers-use-no-tls](drivers-use-no-tls.md) | replication under a driver is not encrypted | open |
+| [health-port-is-open](health-port-is-open.md) | the shipped health port answers anybody | open |
+| [entry-is-too-large-to-send](entry-is-too-large-to-send.md) | one accept can make an entry that no link carries | open |
+| [restored-bans-stop-the-founders](restored-bans-stop-the-founders.md) | a restored cluster's own bans can cover its founders | open |
+| [sigterm-gives-a-position-no-time](sigterm-gives-a-position-no-time.md) | an orderly stop leaves a shard unled if the position hook is slow | open |
+| [failing-replica-keeps-the-shard](failing-replica-keeps-the-shard.md) | a replica that stores its token and then fails keeps all others out | open |
+| [quorum-waits-after-restarts](quorum-waits-after-restarts.md) | a quorum waits if its primary is lost just after its standbys restart | open |
+| [hung-promotion-waits](hung-promotion-waits.md) | an interrupted promotion leaves a shard unled for a minute | open |
+| [busy-primary-is-deposed](busy-primary-is-deposed.md) | a primary that is only slow is deposed | open |
+| [one-watchdog-ends-all](one-watchdog-ends-all.md) | the watchdog's death ends every reign on its machine | open |
+| [resume-outruns-the-check](resume-outruns-the-check.md) | a pause that ends just after a quick restart does not prevent the failover | open |
+| [servers-outgrow-a-container](servers-outgrow-a-container.md) | servers do not keep to a small memory limit | open |
+| [memory-creeps](memory-creeps.md) | a server's memory rises for hours | open |
+| [commands-behind-a-balancer](commands-behind-a-balancer.md) | commands do not work through a load balancer | open |
+| [censuses-pause](censuses-pause.md) | a sound majority can have no leader for seconds after reboots | open |
+| [new-lease-has-no-sponsors](new-lease-has-no-sponsors.md) | an outage stops a lease that has yet to get its sponsors | open |
+| [dead-sponsor-stops-the-shard](dead-sponsor-stops-the-shard.md) | one dead sponsor stops a shard in an outage | open |
+| [suspicion-has-one-threshold](suspicion-has-one-threshold.md) | a brief suspicion stops a covered holder, and a slow log delays a true one | open |
+| [sponsored-holder-stops](sponsored-holder-stops.md) | a covered holder is revoked on a path that flaps, or stops on a dead connection | open |
+| [revocation-stops-other-shards](revocation-stops-other-shards.md) | a revocation just before an outage stops the holder's other shards | open |
+| [slow-disks-prolong-a-dead-lease](slow-disks-prolong-a-dead-lease.md) | on slow disks, each election prolongs a dead node's leases | open |
+| [forgiven-pause-lapses](forgiven-pause-lapses.md) | a pause that the manual forgives can cost a lease | open |
+| [slow-at-full-size](slow-at-full-size.md) | mass events at 2 million shards take two to four times their targets | open |
+| [real-machine-misses](real-machine-misses.md) | after the leader's loss, full links starve the log | open |
+| [fleet-dials-hard](fleet-dials-hard.md) | a large fleet dials dead servers without let-up | open |
+| [orderly-stop-with-many-candidates](orderly-stop-with-many-candidates.md) | an orderly stop costs the cube of the number of candidates | open |
+| [lost-region-waits](lost-region-waits.md) | the loss of the leader's region keeps calls for over 2 s | open |
+| [untraced-reports](untraced-reports.md) | some reports have no known cause | open |
+| [stamps-have-gaps](stamps-have-gaps.md) | a node's stamp can miss a small loss of history | open |
+| [sync-marker-is-fooled](sync-marker-is-fooled.md) | an old volume can pass for the current one | open |
+| [restart-in-a-promotion](restart-in-a-promotion.md) | a winner that loses its tail while it is being promoted leads without it | open in part |
+| [unmounted-volume-is-blank](unmounted-volume-is-blank.md) | a PostgreSQL whose volume was not mounted answered as an empty replica | open in part |
+| [clone-deposes-the-primary](clone-deposes-the-primary.md) | an old image of a machine took the live primary's name | open in part |
+| [clocks-over-one-percent](clocks-over-one-percent.md) | a time daemon's slew could make two holders | open in part |
+| [certificate-for-all-shards](certificate-for-all-shards.md) | a certificate reached every shard though nobody had asked for that | open in part |
+| [full-disks](full-disks.md) | one node's puts filled every disk, and no server could start again | open in part |
+| [newcomer-with-a-blocked-port](newcomer-with-a-blocked-port.md) | a newcomer that the servers could not link with was accepted, and stayed a learner | open |
+| [hung-spare-holds-up-healing](hung-spare-holds-up-healing.md) | a spare that answers and never catches up keeps the others from being tried | open in part |
+| [doubt-stops-a-failover](doubt-stops-a-failover.md) | a shard waits for an operator though its furthest replica is sound | open in part |
+| [pg-cut-off-holder](pg-cut-off-holder.md) | a node that could reach neither peer kept the lease for a minute, with no primary | open in part |
+| [one-name-demotes-patroni](one-name-demotes-patroni.md) | one sick server of three left PostgreSQL with no primary | open in part |
+| [old-hold-cannot-restart](old-hold-cannot-restart.md) | nodes of e249da6 cannot register twice under one name | open |
+| [frozen-in-turn](frozen-in-turn.md) | real servers that were frozen for over a second, and never ran together, did not elect | open |
+| [writes-stay-with-a-deposed-leader](writes-stay-with-a-deposed-leader.md) | one node's writes waited 3.2 s after a lossy leader was replaced | open in part |
 
 ## Fixed
 
 | bug | what went wrong | now |
 |---|---|---|
+| [can-stop-approves-an-unled-shard](can-stop-approves-an-unled-shard.md) | `can-stop` approved the only complete standby of a shard that had no primary | fixed |
+| [can-stop-approves-a-splitting-holder](can-stop-approves-a-splitting-holder.md) | `can-stop` approved the holder of a shard that was being split | fixed |
+| [refusal-names-another-teams-node](refusal-names-another-teams-node.md) | a refusal told one team of another team's node | fixed |
 | [newcomer-outvotes-the-sound-server](newcomer-outvotes-the-sound-server.md) | a damaged state and its copy made the sound server delete its data | fixed |
 | [digest-shares-the-checksums-blind-spot](digest-shares-the-checksums-blind-spot.md) | damage that passed a file's checksum passed the digests too | fixed |
 | [import-again-undoes-a-delete](import-again-undoes-a-delete.md) | a repeated import brought back keys that clients had deleted | fixed |
@@ -81,7 +147,6 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [python-dead-replica-stops-its-shard](python-dead-replica-stops-its-shard.md) | a Python node could not say that its replica was down | fixed |
 | [live-node-loses-its-name](live-node-loses-its-name.md) | an election, or renewing by name, let a second process take a live node's name | fixed |
 | [volume-snapshot-shares-a-berth](volume-snapshot-shares-a-berth.md) | a snapshot of a state volume retracted its original's promises | fixed |
-| [clocks-over-one-percent](clocks-over-one-percent.md) | a time daemon's slew could make two holders | fixed |
 | [widened-certificate-is-not-used](widened-certificate-is-not-used.md) | a node's old sessions were refused its new shards, and could end it | fixed |
 | [redis-standbys-cannot-log-in](redis-standbys-cannot-log-in.md) | under TLS or dual channels, no Redis standby ever followed | fixed |
 | [unset-quorum-loses-writes](unset-quorum-loses-writes.md) | a shard that was added with a member off had no quorum in the cluster | fixed |
@@ -121,7 +186,6 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [pg-database-never-comes-back](pg-database-never-comes-back.md) | a PostgreSQL replica stayed down, or was never rebuilt | fixed |
 | [pg-old-slot-fills-the-disk](pg-old-slot-fills-the-disk.md) | a former primary's slots kept WAL for ever | fixed |
 | [pg-replaced-machine-still-confirms](pg-replaced-machine-still-confirms.md) | a replaced machine, or a copy, confirmed commits in a member's name | fixed |
-| [unmounted-volume-is-blank](unmounted-volume-is-blank.md) | a PostgreSQL whose volume was not mounted answered as an empty replica | fixed |
 | [pg-locked-catalog](pg-locked-catalog.md) | no PostgreSQL standby gives a position if the dead primary had a catalog locked | fixed |
 | [joint-stop-leaves-it-unled](joint-stop-leaves-it-unled.md) | a shard waited for a database that had been stopped together with its hold | fixed |
 | [standby-is-presumed-sound](standby-is-presumed-sound.md) | a standby that had never followed counted as sound after each change of holder or restart | fixed |
@@ -154,7 +218,6 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [drained-former-primary-wins-at-8](drained-former-primary-wins-at-8.md) | before an upgrade, a drained former primary beats a drained standby | fixed |
 | [late-reshape-at-8](late-reshape-at-8.md) | at version 8 a delayed reshape begins after a cancel that found nothing | fixed |
 | [recover-at-8-forgets-max-lag](recover-at-8-forgets-max-lag.md) | a backup at version 8 has no known positions | fixed |
-| [old-hold-cannot-restart](old-hold-cannot-restart.md) | nodes of e249da6 cannot register twice under one name | closed: those clients are not supported |
 | [old-python-close-pages](old-python-close-pages.md) | the orderly close of an old Python node counts as a death | closed: those clients are not supported |
 | [heir-of-a-paused-shard-doubts-nobody](heir-of-a-paused-shard-doubts-nobody.md) | a fork won after a loss had been accepted for a paused shard | fixed |
 | [failed-grant-ends-a-doubt](failed-grant-ends-a-doubt.md) | a grant whose promotion failed ended its node's doubt for good | fixed |
@@ -195,7 +258,6 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [pg-leaks-dev-shm](pg-leaks-dev-shm.md) | each killed PostgreSQL left its files in `/dev/shm` | fixed |
 | [runs-of-terms](runs-of-terms.md) | a sick server is elected again and again beside a slow voter | fixed |
 | [copies-of-a-registration-differ](copies-of-a-registration-differ.md) | two copies of one registration got different answers | fixed |
-| [writes-stay-with-a-deposed-leader](writes-stay-with-a-deposed-leader.md) | one node's writes waited 3.2 s after a lossy leader was replaced | fixed |
 | [two-stuck-followers](two-stuck-followers.md) | a new Go node went from one stuck follower to another | fixed |
 | [survey-loses-its-connection](survey-loses-its-connection.md) | `cluster status` said that a running server did not answer | fixed |
 | [emptied-by-demotion-ends-the-wait](emptied-by-demotion-ends-the-wait.md) | a holder that its demotion had emptied let a laggard win | fixed |
@@ -292,7 +354,6 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [etcd-lock-after-a-restore](etcd-lock-after-a-restore.md) | a restore gave a lock to a second holder, and an import lowered revisions | fixed |
 | [etcd-session-is-issued-twice](etcd-session-is-issued-twice.md) | a put was confirmed with another server's receipt | fixed |
 | [http-address-is-never-checked](http-address-is-never-checked.md) | a server joined whose HTTP port was not where it said | fixed |
-| [hung-spare-holds-up-healing](hung-spare-holds-up-healing.md) | a spare that answers and never catches up keeps the others from being tried | fixed |
 | [import-again-ends-a-lease-early](import-again-ends-a-lease-early.md) | a second import left a lease only what the first had | fixed |
 | [import-again-reorders-a-lock](import-again-reorders-a-lock.md) | a second import gave a lock two holders | fixed |
 | [import-cannot-be-finished](import-cannot-be-finished.md) | large values stopped every second run | fixed |
@@ -325,7 +386,6 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [nodes-keep-a-lost-configuration](nodes-keep-a-lost-configuration.md) | nodes called the servers of the next reshape strangers | fixed |
 | [one-batch-stalls-the-port](one-batch-stalls-the-port.md) | another team's put waited 16 s at an idle server | fixed |
 | [one-link-keeps-a-seat](one-link-keeps-a-seat.md) | a rebooted voter that reached only the leader never got its seat | fixed |
-| [one-name-demotes-patroni](one-name-demotes-patroni.md) | one sick server of three left PostgreSQL with no primary | fixed |
 | [one-team-delays-every-expiry](one-team-delays-every-expiry.md) | a dead client's lease of 10 s lasted 52 | fixed |
 | [only-copy-is-overwritten](only-copy-is-overwritten.md) | a snapshot replaced the only disk with the lost writes | fixed |
 | [ports-open-before-the-load](ports-open-before-the-load.md) | nodes waited at a server that was still loading its state | fixed |
@@ -421,7 +481,6 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [leader-reads-slowly](leader-reads-slowly.md) | a leader whose store was steadily too slow served no read, and stayed | fixed |
 | [allowance-keeps-a-sick-leader](allowance-keeps-a-sick-leader.md) | the allowance for slow disks kept a leader whose own was much the slowest | fixed |
 | [short-gap-hides-freezes](short-gap-hides-freezes.md) | servers that are frozen in turn may not elect on a crowded machine | partly fixed |
-| [frozen-in-turn](frozen-in-turn.md) | real servers that were frozen for over a second, and never ran together, did not elect | partly fixed |
 | [one-lease-costs-the-others](one-lease-costs-the-others.md) | revoking or releasing one lease held up its node's other renewals | fixed |
 | [node-stays-with-a-bad-server](node-stays-with-a-bad-server.md) | a minority's fault cost a healthy holder its lease | fixed |
 | [displaced-guard](displaced-guard.md) | a Guard whose directory had been replaced lowered another's token | fixed |
@@ -486,9 +545,7 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [decoded-before-checked](decoded-before-checked.md) | a reader made every lease expire, with calls that it may not make | fixed |
 | [unbounded-memory](unbounded-memory.md) | headers, refusals and sessions that do not read took a server's memory | fixed |
 | [no-share-for-each-caller](no-share-for-each-caller.md) | one certificate's valid calls cost the others their leases and writes | fixed |
-| [newcomer-with-a-blocked-port](newcomer-with-a-blocked-port.md) | a newcomer that the servers could not link with was accepted, and stayed a learner | partly fixed |
 | [old-restore-takes-a-new-backup](old-restore-takes-a-new-backup.md) | the `restore` of `6f57596e` accepted a later backup, and dropped its bans | fixed |
-| [full-disks](full-disks.md) | one node's puts filled every disk, and no server could start again | narrowed |
 | [plain-text-everywhere](plain-text-everywhere.md) | an empty `--listen` served plain text on every interface | fixed |
 | [dead-nodes-use-the-limits](dead-nodes-use-the-limits.md) | dead candidates, one node's candidacies or dead names shut others out for good | narrowed |
 | [unlogged-operator](unlogged-operator.md) | a drain, a move or a revocation that came in a session was not logged | fixed |
@@ -644,7 +701,6 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [repair-hides-an-aside](repair-hides-an-aside.md) | a power cut during a repair left the cluster waiting for the voter that was being replaced | fixed |
 | [stale-reading-promotes-a-laggard](stale-reading-promotes-a-laggard.md) | a rebuilt standby can pass for one whose writes were given up | fixed |
 | [drained-standby-stays-doubted](drained-standby-stays-doubted.md) | a sound standby that was drained and away at a failover loses to a laggard | fixed |
-| [restart-in-a-promotion](restart-in-a-promotion.md) | a winner that loses its tail while it is being promoted leads without it | fixed |
 | [restarted-database-is-a-stray](restarted-database-is-a-stray.md) | a database that a follow hook had restarted passed for an abandoned demotion | fixed |
 | [second-hold-harms-the-first](second-hold-harms-the-first.md) | a second hold demoted the first one's primaries, or took its name at a restart | fixed |
 | [hooks-kill-a-healthy-database](hooks-kill-a-healthy-database.md) | under hooks, a healthy standby was killed, or a busy primary deposed | fixed |
@@ -665,7 +721,6 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [paused-machine-leads-again](paused-machine-leads-again.md) | a primary whose machine was paused wakes beside its successor | open; no cure from outside the database |
 | [stopped-database-loses-its-tail](stopped-database-loses-its-tail.md) | a planned handover loses the last writes of a database that gives no position once it is demoted | fixed |
 | [election-forgets-failed-tokens](election-forgets-failed-tokens.md) | after an election, a failed promotion's token passes for a reign | open |
-| [doubt-stops-a-failover](doubt-stops-a-failover.md) | a shard waits for an operator though its furthest replica is sound | fixed with epochs |
 | [late-is-called-revoked](late-is-called-revoked.md) | a restarted server blamed an operator for a lease that was revoked for lateness | fixed |
 | [census-asks-an-ended-run](census-asks-an-ended-run.md) | a census asked a run that had ended, and a whole majority then waited for a dead server | fixed |
 | [upgraded-drain-deposes-a-primary](upgraded-drain-deposes-a-primary.md) | after an upgrade, a drain demoted a primary whose only standby was down | fixed |
@@ -696,8 +751,6 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [hung-position-delays-a-stop](hung-position-delays-a-stop.md) | with a hung position hook, `hold` demotes 6 s after it is told to stop | fixed |
 | [narrowed-watch-is-not-told](narrowed-watch-is-not-told.md) | a plain watch went on, and lacked changes, after its certificate was narrowed | fixed |
 | [evidence-goes-unread](evidence-goes-unread.md) | some signs of an old disk or a resumed image could be read, and were not | fixed |
-| [certificate-for-all-shards](certificate-for-all-shards.md) | a certificate reached every shard though nobody had asked for that | fixed |
-| [clone-deposes-the-primary](clone-deposes-the-primary.md) | an old image of a machine took the live primary's name | fixed |
 | [name-changes-case](name-changes-case.md) | a drained host came back in capitals, undrained | fixed |
 | [restore-promotes-by-an-old-copy](restore-promotes-by-an-old-copy.md) | after a restore of Tenure, Patroni promoted a former primary | fixed |
 | [acceptance-has-gaps](acceptance-has-gaps.md) | `accept-loss` lets nodes in beside the leases of the lost history | fixed |
@@ -719,5 +772,4 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [pg-standby-misses-its-settings](pg-standby-misses-its-settings.md) | a PostgreSQL that is pointed at its holder just as it starts does not connect | fixed |
 | [rolling-restart-leaves-a-shard-unled](rolling-restart-leaves-a-shard-unled.md) | a brisk rolling restart makes a healthy shard wait | fixed with epochs |
 | [pg-suspect-cannot-be-cleared](pg-suspect-cannot-be-cleared.md) | a sound primary is condemned if its server cannot say that a new file is unused | ended with the example |
-| [pg-cut-off-holder](pg-cut-off-holder.md) | a node that could reach neither peer kept the lease for a minute, with no primary | ended with the example |
 | [tutorial-move-fails](tutorial-move-fails.md) | the tutorial's move failed | fixed |

@@ -1,5 +1,7 @@
 # certificate-for-all-shards: a certificate reached every shard though nobody had asked for that
 
+**Open for certificates that were issued before the fix.**
+
 **Fixed.** Found by a model that read the pages of e5991674.
 
 **The cause.** A certificate with no prefix was for all shards, so to leave something out gave the widest right. `certs init` left it out of its reader and its `--nodes`, and so does any outside authority that has not been told of prefixes.

@@ -1,5 +1,7 @@
 # clone-deposes-the-primary: an old image of a machine took the live primary's name
 
+**Open for a standby's name, and in the last two heartbeats of a ttl,** as the last paragraph says. `TestACopyTakesNoNameFromANodeThatIsBrieflySilentAndHoldsNothing` in `verify/sim/world` is expected to fail.
+
 **Fixed.** Found by a model that tried other systems' reports on f716d47a.
 
 A copy of the primary's machine booted, with its name and certificate, and registered. The primary, at position 1000, was superseded. After 9.6 s without a holder the standby at 900 led, or with no standby the copy at 5.

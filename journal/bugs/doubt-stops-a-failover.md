@@ -1,5 +1,7 @@
 # doubt-stops-a-failover: a shard waits for an operator though its furthest replica is sound
 
+**Open with bare numbers,** which cannot show that a replica has not forked. `TestBareNumbersFailBackWithoutAnOperator` in `internal/core/placement` is expected to fail.
+
 **Fixed** by [epochs and quorums](../leases/epochs-and-quorums.md), for nodes that give epochs or ordered numbers. With bare numbers the shard waits by design, and says why. The rest of this page is from before that.
 
 It is the price of the cure of [abandoned-primary-wins](abandoned-primary-wins.md), and was listed by the model that made that.

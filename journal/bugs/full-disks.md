@@ -1,5 +1,7 @@
 # full-disks: one node's puts filled every disk, and no server could start again
 
+**Open if something else fills the disk.** The server then exits, and keeps its data.
+
 **Fixed.** Puts are refused with `QUOTA_EXCEEDED` while no majority has room, and a reserve is kept for leases, deletes and restarts. Found by a reviewer of `e249da6`.
 
 **How it showed.** After 182 MB of puts to disks of 500 MB all three servers stopped. A start must write before it can give anything back, so nothing could be deleted.

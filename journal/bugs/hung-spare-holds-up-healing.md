@@ -1,5 +1,7 @@
 # hung-spare-holds-up-healing: a spare that answers and never catches up keeps the others from being tried
 
+**Open for the last spare,** which is waited for without limit. `TestAHealingEndsThoughItsLastSpareHangs` in `verify/sim/world` is expected to fail.
+
 **Fixed.** A spare that has fetched no byte and stored no entry for a minute gives way to one that is untried. Found by striking each phase of a healing with pairs of faults in the simulator.
 
 **Cause.** The leader gave a spare up when it had been silent for 5 s, or had been ready for a minute to no effect. One whose disk hangs is neither: it gossips, and is never ready.

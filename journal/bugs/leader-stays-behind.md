@@ -52,3 +52,13 @@ Writes are still given up while such a leader is behind. A shard with no quorum 
 
 **Tests.** `TestAMassExpiryIsPacedByTheLog` and `TestAMassExpiryLastsUntilItsCommandsAreApplied` in `internal/core/registry`.
 `TestAHolderThatComesBackDoesNotHaveAnAuctionWithAQuorumBeginAgain` and `TestAShardWithAQuorumIsAuctionedBesideAMemberThatHasYetToConfirm` in `internal/core/placement`. The two prices have no test.
+
+## Repeated on one machine
+
+A model tester showed the collapse on eight cores, as zone-returns-to-a-starved-leader. It has no test yet.
+
+Run `workloads/machines/lost-zone.yaml` at an eighth of its size: five servers of one core, 2,500 nodes and 300,000 shards, with TLS and quorums. When the leader and a zone lose power, put two busy loops on each server's core. Start the zone 4 s later.
+In 5 runs of 5, between 20,222 and 362,207 healthy leases lapsed. With the zone left off, 1 run of 5 collapsed, when the leader collected garbage during the grants.
+
+A renewal waited 0.8 to 1 s for its ReadIndex, since each leg is a goroutine in a long run queue. New connections had 30% of the leader's CPU. A copy that accepted at most 50 connections a second while it was behind lost no lease in 4 runs. Longer timeouts and `GOGC=off` did not help.
+So pace the accepts first, and then answer renewals apart from the loop that applies a storm.

@@ -1,5 +1,7 @@
 # one-name-demotes-patroni: one sick server of three left PostgreSQL with no primary
 
+**Open.** Only the manual was changed. A server that is cut off could close its port, but a frozen one cannot.
+
 **Fixed.** Found by a model that tested e5991674.
 
 Patroni was set up as the page said, with one DNS name for all the servers. The one that it used was cut off or frozen. The primary demoted itself after about 20 s, and nothing took over.

@@ -1,5 +1,7 @@
 # pg-cut-off-holder: a node that could reach neither peer kept the lease, with no primary
 
+**Open under every driver,** where a primary that no standby reaches keeps its lease. It could give way to a standby that reaches the others. The rest of this page is of the example. `TestAPrimaryThatNoStandbyReachesGivesWay` in `internal/core/placement` is expected to fail.
+
 **Partly fixed.** The promote hook gives up if neither peer's machine has answered it within 2 s, or if both have turned it away for 10 s. A primary that is already leading stays behind a firewall that rejects. Who found it was not recorded.
 
 **How it showed.** It was a suspicion, which the test below confirmed. A primary restarts, and reaches Tenure but neither standby. It has the most WAL, so it wins the canvass, and nothing commits until `--promote-time` is up, a minute by default.

@@ -1,5 +1,7 @@
 # restart-in-a-promotion: a winner that loses its tail while it is being promoted leads without it
 
+**Open for a hook that makes no check,** as the last paragraphs say. `TestAWinnerThatLosesItsTailUnseenDoesNotLead` in `verify/e2e` is expected to fail.
+
 **Fixed.** Found by a model that tested [epochs and quorums](../leases/epochs-and-quorums.md) on the real programs, under a quorum of 2 of 3.
 
 **How it showed.** The winner's database crashed while the promote hook ran, and was restarted without its unsynced writes. The hook went on, stored the token, and succeeded. A live standby had the confirmed writes that it lacked.

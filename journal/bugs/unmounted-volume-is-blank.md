@@ -1,5 +1,7 @@
 # unmounted-volume-is-blank: a PostgreSQL whose volume was not mounted answered as an empty replica
 
+**Open for a volume that is not in `/etc/fstab`.** `TestDataOnAVolumeThatAScriptHasYetToMountIsNotBlank` in `internal/database/postgres` is expected to fail.
+
 **Fixed for volumes that can be seen.** It was found by reading.
 
 **How it showed.** Two late mounts could have elected a laggard.

@@ -1,5 +1,7 @@
 # writes-stay-with-a-deposed-leader: calls waited 3.2 s after a lossy leader was replaced
 
+**Open in part.** In [one later audit of three](../proof/promises-checked.md), on crowded cores, four writes took 2.5 s. That has not been traced.
+
 **Fixed.** `make audit` (seed 1) broke its limit of 2 s in two of four runs, both just after the leader's large packets were dropped and it was replaced. No answer was wrong.
 Once a node's writes waited 3.2 s, until the fault was lifted. Once three nodes each gave up a read after 1.9 s, while their writes took milliseconds.
 

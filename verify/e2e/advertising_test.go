@@ -31,7 +31,7 @@ func TestNoServerJoinsWhoseRaftAddressRefusesConnections(t *testing.T) {
 }
 
 func TestNoServerJoinsWhoseRaftPortIsSilent(t *testing.T) {
-	bug := known.Limit(t, "newcomer-with-a-blocked-port")
+	bug := known.Bug(t, "newcomer-with-a-blocked-port")
 	c := newCluster(t).founded()
 	c.settles(c.servers...)
 	silent := must(net.Listen("tcp", c.servers[0].host+":17409"))

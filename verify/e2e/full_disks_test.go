@@ -92,7 +92,7 @@ func TestOneNodeCannotFillTheDisks(t *testing.T) {
 }
 
 func TestAServerOutlastsSomethingElseFillingItsDisk(t *testing.T) {
-	bug := known.Limit(t, "full-disks")
+	bug := known.Bug(t, "full-disks")
 	c := newCluster(t).onSmallDisks()
 	c.settles(c.servers...)
 	_, followers := c.roles()

@@ -65,3 +65,33 @@ func TestLeasesOutliveLinksThatAreTooNarrowForAFailover(t *testing.T) {
 		bug.Errorf("%s", out)
 	}
 }
+
+// passesLimit runs a workload in the lab, and reports to the bug if it fails on that limit.
+func passesLimit(t *testing.T, bug *known.Mark, cores int, limit, workload string, flags ...string) {
+	if os.Getuid() != 0 || runtime.NumCPU() < cores {
+		t.Skipf("it needs root, and %d quiet cores", cores)
+	}
+	lab := exec.Command("bin/tenure-lab", append([]string{"run", "workloads/" + workload, "--style", "riding"}, flags...)...)
+	lab.Dir = "../.."
+	switch out, err := lab.CombinedOutput(); {
+	case err == nil:
+	case lab.ProcessState.ExitCode() == 2:
+		t.Logf("it has no verdict:\n%s", out)
+	case strings.Contains(string(out), limit):
+		bug.Errorf("%s", out)
+	default:
+		t.Errorf("%v\n%s", err, out)
+	}
+}
+
+func TestTheLargeFleetRestartsInTime(t *testing.T) {
+	passesLimit(t, known.ByHand(t, "slow-at-full-size"), 32, "unled_max_s", "large-restart.yaml", "--sample", "100", "--tls")
+}
+
+func TestCallsAreAnsweredInTimeWhenTheLeadersRegionFreezes(t *testing.T) {
+	passesLimit(t, known.ByHand(t, "lost-region-waits"), 32, "wait_max_ms", "region-paused.yaml")
+}
+
+func TestAnOrderlyStopIsQuickWithManyCandidates(t *testing.T) {
+	passesLimit(t, known.ByHand(t, "orderly-stop-with-many-candidates"), 6, "wait_max_ms", "bench/many-candidates.yaml", "--sample", "10", "--positions", "epochs")
+}

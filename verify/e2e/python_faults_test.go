@@ -141,7 +141,7 @@ func TestThePythonClientCopesWithItsProgram(t *testing.T) {
 }
 
 func TestAPythonNodeKeepsItsLeaseBesideBusyThreads(t *testing.T) {
-	c, bug := newCluster(t).founded(), known.Limit(t, "python-busy-threads")
+	c, bug := newCluster(t).founded(), known.Bug(t, "python-busy-threads")
 	program := c.pythonProgram("busy_threads")
 	if program.succeeds(); strings.Contains(program.stdout.String(), "lapsed") {
 		bug.Errorf("its lease lapsed")

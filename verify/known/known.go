@@ -33,16 +33,6 @@ func Bug(t testing.TB, name string) *Mark {
 	return mark(t, name, t.Errorf, "%s no longer shows: if it is fixed, remove this mark and its line in the README")
 }
 
-// Assumption marks a test that breaks an assumption of docs/guarantees.md, to show that it is needed. The test fails if no harm comes of that.
-func Assumption(t testing.TB, name string) *Mark {
-	return mark(t, name, t.Errorf, "%s does no harm any more: if it need not be assumed, take it out of docs/guarantees.md and journal/consensus/assumptions.md")
-}
-
-// Limit marks a test that goes beyond a limit which the manual states, to show what that costs. The test fails if it costs nothing.
-func Limit(t testing.TB, name string) *Mark {
-	return mark(t, name, t.Errorf, "%s is no limit any more: remove this mark, and what the manual says of it")
-}
-
 // Sometimes marks a test that depends on chance or on real time, so that a run without the bug proves nothing.
 func Sometimes(t testing.TB, name string) *Mark {
 	return mark(t, name, t.Logf, "%s did not show in this run")

@@ -164,7 +164,7 @@ func TestADeadNodeCanBeForgottenThoughTheLogIsSlow(t *testing.T) {
 }
 
 func TestALeaseThatNobodyRenewsEndsThoughElectionsAreFrequent(t *testing.T) {
-	bug := known.Limit(t, "lease-never-ends")
+	bug := known.Bug(t, "lease-never-ends")
 	table, beats := fleet(1)
 	beats[0].Tokens = nil
 	for now := mono.Instant(0); now.Sub(0) < 5*fleetTTL; {

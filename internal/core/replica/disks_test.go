@@ -266,7 +266,7 @@ func TestARebootedServerWaitsBesideOneThatHasNotAppliedItsConfiguration(t *testi
 }
 
 func TestAllReturnFromAPowerCutAndServeThoughOneVoterHasVanished(t *testing.T) {
-	bug := known.Limit(t, "power-cut-beside-a-vanished-voter")
+	bug := known.Bug(t, "power-cut-beside-a-vanished-voter")
 	for what, lines := range map[string][]string{
 		"empty":                       {"off s1 s2 s3", "wipe s3"},
 		"from before its last repair": {"back-up s3", "wipe s3", "start s3", "until voter s3 within=10s", "off s1 s2 s3", "restore-blocks s3"},
@@ -294,7 +294,7 @@ func TestAllReturnFromAPowerCutAndServeThoughOneThatLeftHasGone(t *testing.T) {
 }
 
 func TestAMajorityServesThoughOneOfItHasRebooted(t *testing.T) {
-	bug := known.Limit(t, "reboot-beside-a-dead-server")
+	bug := known.Bug(t, "reboot-beside-a-dead-server")
 	s := played(t, "off s1 s2", "start s2")
 	if !s.RunUntil(world.Promptly, func() bool { return s.Leader() != nil }) {
 		bug.Errorf("s2 awaits %v", s.Server("s2").Status().Description.Awaits)
@@ -326,7 +326,7 @@ func TestACensusAsksNoRunThatWasHeardOnlyInOldGossip(t *testing.T) {
 }
 
 func TestAMajorityServesAfterARebootBesideACopiedVoter(t *testing.T) {
-	bug := known.Limit(t, "census-waits")
+	bug := known.Bug(t, "census-waits")
 	s := played(t, "run 1s", "off s2 s3", "back-up s3", "restore-files s3", "start s2 s3", "run 2s", "ask s1 put k v")
 	if !strings.Contains(s.out.String(), "put k v: ok") {
 		bug.Errorf("%s", &s.out)

@@ -68,7 +68,7 @@ func TestACallIsAnsweredInTimeBesideAVoterThatFreezes(t *testing.T) {
 // The server runs every 0.6 s, and so could refuse in time.
 func TestAServerThatRunsInSlicesAnswersInTime(t *testing.T) {
 	t.Parallel()
-	bug := known.Limit(t, "held-open-in-slices")
+	bug := known.Bug(t, "held-open-in-slices")
 	c := serving(t, 1, 3)
 	for _, s := range c.Servers {
 		s.Throttle(100*ms, 500*ms)

@@ -86,7 +86,7 @@ func TestAServerThatHangsInAReadOfItsLogStillVotes(t *testing.T) {
 
 func TestWritesGoOnThoughTheOnlyLogWithWhatAVoterLacksHangsInARead(t *testing.T) {
 	t.Parallel()
-	bug := known.Limit(t, "slow-read-of-the-log")
+	bug := known.Bug(t, "slow-read-of-the-log")
 	c, _, current := hungInARead(t, 3)
 	if outage := c.outageWithout(current...); outage > world.Promptly {
 		bug.Errorf("no write for %v", outage)

@@ -151,7 +151,7 @@ func TestSoundServersServeAfterARebootBesideASickLeader(t *testing.T) {
 
 func TestSoundServersServeAfterAPowerCutBesideASickLeader(t *testing.T) {
 	t.Parallel()
-	bug := known.Limit(t, "restart-beside-a-sick-leader")
+	bug := known.Bug(t, "restart-beside-a-sick-leader")
 	c := serving(t, 1, 3)
 	join(c.fallsIll(c.Leader()), c.sound, choked)
 	c.Run(200 * ms)
@@ -388,7 +388,7 @@ func TestALeaderThatReadsTooSlowlyIsReplaced(t *testing.T) {
 
 func TestWritesGoOnWhenAVoterThatLagsIsNeeded(t *testing.T) {
 	t.Parallel()
-	bug := known.Limit(t, "lagging-voter")
+	bug := known.Bug(t, "lagging-voter")
 	c := serving(t, 1, 3)
 	leader := c.fallsIll(c.Leader())[0]
 	join(c.sound[:1], c.Servers, world.Link{BytesPerSecond: writtenPerSecond})
@@ -459,7 +459,7 @@ func TestAWriteOnSlowDisksSucceedsByRetryingAndTakesEffectOnce(t *testing.T) {
 // Each commit ends while the caller is away, and its next request cannot be told from a new one.
 func TestACallWithNoRequestIDIsConfirmedOnSlowDisks(t *testing.T) {
 	t.Parallel()
-	bug := known.Limit(t, "unconfirmed-without-an-id")
+	bug := known.Bug(t, "unconfirmed-without-an-id")
 	c := idle(t, 1, 3)
 	c.Run(time.Second)
 	for _, s := range c.Servers {
@@ -720,7 +720,7 @@ func TestPausesThatMayGoOnKeepNoLeaderThatLosesItsEntries(t *testing.T) {
 func TestServersThatAreFrozenInTurnElectWithinALease(t *testing.T) {
 	t.Parallel()
 	const turn, ttl = 1500 * ms, 10 * time.Second
-	bug, c := known.Limit(t, "frozen-in-turn"), serving(t, 1, 3)
+	bug, c := known.Bug(t, "frozen-in-turn"), serving(t, 1, 3)
 	c.fallsIll(c.Leader())[0].PowerOff()
 	frozen, running := c.sound[0], c.sound[1]
 	frozen.Pause()

@@ -78,7 +78,7 @@ func TestCalmReturnsInTimeAfterAStarvedFollowerHasLed(t *testing.T) {
 // No leader is lost, but a server has the CPU for less than one heartbeat from each node in a ttl.
 func TestMoreHeartbeatsThanTheServersCanCarryLoseNoLease(t *testing.T) {
 	t.Parallel()
-	bug := known.Limit(t, "too-many-heartbeats")
+	bug := known.Bug(t, "too-many-heartbeats")
 	r := play(t, Plan{Terms: smallFleet, Seed: 1, Voters: 3, Cores: 2, TTL: 2 * time.Second, Victims: allServers, OneIn: 100, Lasts: 6 * time.Second})
 	if r.Lapsed() > 0 {
 		bug.Errorf("%d leases lapse with %v", r.Lapsed(), r.Plan)

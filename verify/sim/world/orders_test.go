@@ -166,7 +166,7 @@ func cancelOnSlowDisks(t *testing.T, sync time.Duration) (took time.Duration) {
 
 func TestACancelThatFindsNothingFitsACommandsTimeoutOnSlowDisks(t *testing.T) {
 	t.Parallel()
-	bug := known.Limit(t, "cancel-gives-up-on-slow-disks")
+	bug := known.Bug(t, "cancel-gives-up-on-slow-disks")
 	if took := cancelOnSlowDisks(t, 3*time.Second); took > 5*time.Second {
 		bug.Errorf("it took %v", took)
 	}

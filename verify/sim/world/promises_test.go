@@ -27,7 +27,7 @@ func TestOneElectionProlongsNoDeadNodesLease(t *testing.T) {
 		s.await("the lease to end", ttl+Promptly, func() bool { return s.live["orders"] == 0 })
 		return s.Now() - diedAt
 	}
-	bug := known.Limit(t, "election-before-suspicion")
+	bug := known.Bug(t, "election-before-suspicion")
 	if took := lasts(600 * time.Millisecond); took > limit {
 		bug.Errorf("a lease of %v has outlived its node by %v", ttl, took)
 	}
@@ -96,7 +96,7 @@ func TestALeaseOutlastsAnElectionOnVerySlowDisks(t *testing.T) {
 	if lapses(500 * time.Millisecond) {
 		t.Error("a lease of six syncs has lapsed")
 	}
-	if bug := known.Limit(t, "election-outlasts-a-lease"); lapses(2 * time.Second) {
+	if bug := known.Bug(t, "election-outlasts-a-lease"); lapses(2 * time.Second) {
 		bug.Errorf("a lease of 3 s has lapsed")
 	}
 }

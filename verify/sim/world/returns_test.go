@@ -190,7 +190,7 @@ func TestAServerThatMissedAnEpochHearsOfItFromRetiredOnes(t *testing.T) {
 }
 
 func TestARetiredServerOfALostHistoryStopsNothingBeforeTheLossIsAccepted(t *testing.T) {
-	bug := known.Limit(t, "lost-history-is-remembered")
+	bug := known.Bug(t, "lost-history-is-remembered")
 	for seed := uint64(1); seed <= 20 && !bug.Shown(); seed++ { // The evidence tells only while the new history is the shorter.
 		s := newForkStory(t, seed)
 		retired, id := s.lose(losses["a retirement"])[0], s.Server("s1").ID()

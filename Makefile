@@ -135,9 +135,9 @@ SEEDS ?= 20000
 sim: build
 	bin/tenure-lab sim --runs $(SEEDS)
 
-# Replicas with real logs, under a quorum, with epochs and with bare numbers. 10,000 failovers of each take about 20 minutes of one core.
+# Replicas with real logs, under a quorum, under a max_lag, with epochs and with bare numbers. 25,000 failovers of each take about half an hour of one core in all.
 replicated:
-	GOGC=400 go test ./verify/sim/replicated -timeout 0 -v -failovers $(or $(FAILOVERS),10000)
+	GOGC=400 go test ./verify/sim/replicated -timeout 0 -v -failovers $(or $(FAILOVERS),25000)
 
 # Nodes with the failsafe, through outages, partitions, restarts and lost histories. A seed takes about half a second of one core.
 outages:

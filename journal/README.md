@@ -198,6 +198,7 @@ Older entries use older names: *desk* is now the dispatcher, *office* the leader
 | [corners](proof/corners.md) | one seed in ten goes straight to a state that random faults seldom reach | stands |  |
 | [simulation](proof/simulation.md) | the simulator | stands; its rollbacks are superseded by recovery |  |
 | [squeezes](proof/squeezes.md) | simulating servers that are short of CPU | stands |  |
+| [replicated](proof/replicated.md) | every promotion is held to the true logs, with many shards, bounds and disasters | stands |  |
 | [spec](proof/spec.md) | every simulated answer is held to a model | stands |  |
 | [power-cuts](proof/power-cuts.md) | the real host on disks that forget | stands |  |
 | [blind-bugs](proof/blind-bugs.md) | bugs chosen without a look at the tests | a record |  |

@@ -12,6 +12,8 @@ import (
 	"tenure/verify/sim/world"
 )
 
+const orders = "orders"
+
 // A trailer is a replica that gets each holder's last write a while after the handover.
 type trailer struct {
 	*world.World
@@ -27,7 +29,7 @@ func (r *trailer) Asked(n *world.Node, _ bool) {
 			r.had = r.next
 		}
 		reading := r.had
-		n.Do(func(h *holder.Node, _ mono.Instant) { h.Answer(shard, reading) })
+		n.Do(func(h *holder.Node, _ mono.Instant) { h.Answer(orders, reading) })
 	})
 }
 
@@ -41,7 +43,7 @@ func (r *trailer) start(name string) {
 	n := r.StartNode(holder.Config{Name: name, Zone: name, Known: r.Config(), TTL: 3 * time.Second, Positions: true}, 0)
 	r.node, n.Application = n, r
 	n.OnceRegistered(func() {
-		n.Do(func(h *holder.Node, now mono.Instant) { h.Stand(now, []*pb.Candidacy{{Shard: shard}}, nil) })
+		n.Do(func(h *holder.Node, now mono.Instant) { h.Stand(now, []*pb.Candidacy{{Shard: orders}}, nil) })
 	})
 }
 
@@ -68,7 +70,7 @@ func timeHandover(t *testing.T, seed uint64, meanwhile func(w *world.World, stan
 	old.node.Do(func(h *holder.Node, now mono.Instant) {
 		h.TellLast(token, last)
 		h.ReleaseAs(now, token, pb.ReleaseRequest_PLANNED)
-		h.Stand(now, []*pb.Candidacy{{Shard: shard, Unfit: true}}, nil)
+		h.Stand(now, []*pb.Candidacy{{Shard: orders, Unfit: true}}, nil)
 	})
 	meanwhile(w, all[(i+1)%3])
 	if !w.RunUntil(10*time.Second, func() bool { return slices.ContainsFunc(all, leads) }) || w.Err() != nil {

@@ -4,26 +4,42 @@ import (
 	"fmt"
 
 	"tenure/internal/core/succession"
+	"tenure/verify/sim/world"
 )
 
 // An entry is written once, after just one history, so it also stands for the log that ends with it.
 type entry struct {
 	parent *entry // Nil for the empty log.
+	jump   *entry // An ancestor, chosen so that any other is a logarithmic number of steps away.
 	succession.Position
+	at      world.Time
 	write   bool // Otherwise it stores a token.
 	givenUp bool // Some replica was promoted without it.
 }
 
 func (e *entry) String() string { return fmt.Sprintf("%d:%d", e.Epoch, e.Offset) }
 
-func (e *entry) append(epoch uint64, write bool) *entry {
-	return &entry{parent: e, Position: succession.Position{Epoch: epoch, Offset: e.Offset + 1}, write: write}
+func (e *entry) append(at world.Time, epoch uint64, write bool) *entry {
+	jump := e
+	if j := e.jump; j != nil && j.jump != nil && e.Offset-j.Offset == j.Offset-j.jump.Offset {
+		jump = j.jump
+	}
+	return &entry{parent: e, jump: jump, Position: succession.Position{Epoch: epoch, Offset: e.Offset + 1}, at: at, write: write}
 }
 
 // upTo returns the log's first so many entries.
 func (e *entry) upTo(length uint64) *entry {
-	for e.Offset > length {
-		e = e.parent
+	return e.back(func(e *entry) bool { return e.Offset > length })
+}
+
+// back drops the entries that pass a test, which must be true of all that follow one that does.
+func (e *entry) back(drop func(*entry) bool) *entry {
+	for e.parent != nil && drop(e) {
+		if drop(e.jump) {
+			e = e.jump
+		} else {
+			e = e.parent
+		}
 	}
 	return e
 }
@@ -47,3 +63,11 @@ func (e *entry) lacks(other *entry, all bool) *entry {
 	}
 	return nil
 }
+
+// asOf returns the log as it was at an instant.
+func (e *entry) asOf(t world.Time) *entry {
+	return e.back(func(e *entry) bool { return e.at > t })
+}
+
+// behind counts the entries of another log that this one does not have.
+func (e *entry) behind(other *entry) uint64 { return other.Offset - shared(e, other).Offset }

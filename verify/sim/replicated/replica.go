@@ -5,196 +5,265 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/holder"
-	"tenure/internal/core/mono"
 	"tenure/verify/sim/world"
 )
 
-// A replica is a database, and the node that steers it as the manual asks.
+// The clients give up a reading that has hung for this long.
+const hangTime = 15 * time.Second
+
+// A replica is a database, which its node steers as the manual asks.
 type replica struct {
-	*run
-	name  string
-	node  *world.Node
-	unfit bool
+	*shard
+	trouble
+	node      *node
+	unfit     bool
+	maxLag    *uint64
+	withdrawn bool
+	stands    bool // The cluster has answered its Stand, and it has not withdrawn or been forgotten since.
 
 	log, snapshot *entry
-	generation    uint64 // It rises whenever the database restarts.
-	down          bool
+	runs          int // It rises whenever the database restarts.
+	down, mute    int // So many faults keep it from running, and fail its readings.
 	untold        int // So many restarts have yet to be reported, and the node declines meanwhile.
+	// Until then its readings are slow, and they hang.
+	slowUntil, hungUntil world.Time
 
-	token  uint64 // Of the lease that it has, or zero.
-	leads  bool
-	source *replica // The holder that it last followed.
-	stuck  bool     // It copies nothing.
-	sick   bool     // Its promotions fail.
-	said   uint64   // The last token that it has said that it follows.
+	token        uint64 // Of the lease that it has, or zero.
+	grantedInRun int
+	leads        bool
+	hasLed       bool // Under that token.
+	demoting     bool
 
-	astrayUntil world.Time // It follows nobody before then.
+	source         *replica // The holder that it last followed.
+	laggard, stuck bool     // It copies nothing beyond lagsFrom, and nothing for now.
+	lagsFrom       uint64
+	sick           bool   // Its promotions fail.
+	said, vouched  uint64 // The last token that it has said that it follows, and that it has been heard to.
+	astrayUntil    world.Time
+	failedAt       world.Time
 
-	had       *entry     // Its log when the shard was last led.
-	quietFrom world.Time // Tenure must count it as live from then on.
-	faults    int        // Those that have yet to be lifted.
-	emptied   bool       // It has lost data, and has not caught up with a holder since.
+	had     *entry // Its log when the shard was last led.
+	emptied bool   // It has lost data, and has not caught up with a holder since.
 }
 
-func (r *replica) String() string { return r.name }
+func (r *replica) String() string { return r.node.name }
 
-func (r *replica) start() {
-	cfg := holder.Config{Name: r.name, Zone: r.name, Known: r.Config(), TTL: r.ttl, Positions: true}
-	if r.generations {
-		cfg.Generation = r.generation
+func (r *replica) logf(format string, args ...any) {
+	if r.Trace != nil {
+		r.Logf(r.node.name, r.shard.name+" "+format, args...)
 	}
-	n := r.StartNode(cfg, pick[int64](r.run, -world.MaxDrift, 0, world.MaxDrift))
-	r.node, n.Application = n, r
-	r.token, r.leads, r.untold, r.said = 0, false, 0, 0
-	n.OnceRegistered(func() {
-		n.Do(func(h *holder.Node, now mono.Instant) {
-			h.Stand(now, []*pb.Candidacy{{Shard: shard, Unfit: r.unfit}}, nil)
-		})
-	})
 }
 
 func (r *replica) reading() holder.Reading {
-	if r.down || r.untold > 0 {
-		return holder.Reading{Failed: true, Following: true}
+	if r.down+r.mute+r.untold > 0 {
+		return holder.Reading{Failed: true, Following: !r.leads}
 	}
 	if r.furthestTold.Below(r.log.Position) {
 		r.furthestTold = r.log.Position
 	}
-	return holder.Reading{Position: r.log.Offset, Epoch: r.log.Epoch, HasEpoch: r.mode != Bare, Following: !r.leads}
+	return holder.Reading{Position: r.log.Offset, Epoch: r.log.Epoch, HasEpoch: !r.bare, Following: !r.leads}
 }
 
-// Asked reads the position, and answers a little later. A bare number is good for a vacancy only if the replica then receives no more.
-func (r *replica) Asked(n *world.Node, vacant bool) {
-	r.After(r.between(0, r.slowness), func() {
-		if r.node != n {
+// read finds the position, and gives it a while later. A bare number is good for a vacancy only if the replica then receives no more.
+func (r *replica) read(p process, vacant bool, give func(holder.Reading), hung func()) {
+	before, after := r.between(0, r.slowness), r.between(0, r.slowness)
+	if slow := r.slowUntil - r.Now(); slow > 0 {
+		before, after = r.between(0, min(slow, hangTime)/3), r.between(0, min(slow, hangTime)/3)
+	}
+	if r.hungUntil-r.Now() > hangTime {
+		r.After(hangTime, hung)
+		return
+	}
+	r.After(max(before, r.hungUntil-r.Now()), func() {
+		if r.node.process != p {
 			return
 		}
-		if vacant && r.mode == Bare {
+		if vacant && r.bare {
 			r.source = nil
 		}
 		reading := r.reading()
-		r.Logf(r.name, "reads %v: %+v", r.log, reading)
-		r.After(r.between(0, r.slowness), func() {
-			n.Do(func(h *holder.Node, _ mono.Instant) { h.Answer(shard, reading) })
-		})
+		r.logf("reads %v; failed: %t", r.log, reading.Failed)
+		r.After(after, func() { give(reading) })
 	})
 }
 
-// Told takes a change of a lease.
-func (r *replica) Told(n *world.Node, event holder.LeaseEvent) {
+func (r *replica) asked(p process, vacant bool) {
+	r.read(p, vacant, func(reading holder.Reading) { p.answer(r.shard.name, reading) }, func() { p.hung(r.shard.name) })
+}
+
+// told takes a change of a lease. It is called in mid-step.
+func (r *replica) told(event holder.LeaseEvent) {
+	later := func(most time.Duration, do func()) {
+		r.After(r.between(0, most), func() {
+			if r.token == event.Token {
+				do()
+			}
+		})
+	}
 	switch {
-	case r.node != n:
 	case event.Change == holder.Granted:
-		r.token, r.leads = event.Token, false
-		generation, sound := r.generation, !r.down && r.untold == 0
-		r.After(r.between(0, r.promotion), func() {
-			if r.token == event.Token {
-				r.promote(sound && generation == r.generation)
-			}
-		})
+		r.drop()
+		if r.token, r.grantedInRun = event.Token, r.runs; r.down+r.untold > 0 {
+			r.grantedInRun--
+		}
+		later(r.promotion, r.promote)
 	case event.Token != r.token:
+	case event.Change == holder.Resumed:
+		later(r.promotion, r.promote)
+	case event.Change == holder.Lapsed:
+		r.leads = false
 	case event.Change == holder.Yield:
-		r.After(r.between(0, r.slowness), func() {
-			if r.token == event.Token {
-				r.handOver()
-			}
-		})
+		later(r.slowness, func() { r.handOver(false) })
 	case event.Change == holder.Lost, event.Change == holder.Dropped, event.Change == holder.Released:
-		r.token, r.leads = 0, false
+		r.drop()
 	}
 }
 
-func (r *replica) acting() bool { return r.token != 0 && len(r.node.Acting()) > 0 }
+func (r *replica) drop() { r.token, r.leads, r.hasLed, r.demoting = 0, false, false, false }
 
-// promote may fail before the token is stored, or after.
-func (r *replica) promote(sound bool) {
-	if !sound || !r.acting() || r.sick && (r.mode == Bare || r.Chance(0.5)) {
-		r.release(pb.ReleaseRequest_NEVER_LED)
+func (r *replica) acting() bool { return r.token != 0 && r.node.process.acts(r.token) }
+
+// promote may fail before the token is stored, or after. If the lease has lapsed meanwhile, it waits for that to resume.
+func (r *replica) promote() {
+	switch {
+	case r.leads || r.demoting || !r.acting():
+		return
+	case r.node.closing || r.withdrawn:
+		r.handOver(true)
+		return
+	case r.runs != r.grantedInRun, r.sick && (r.bare || r.hasLed || r.Chance(0.5)):
+		r.fail()
 		return
 	}
 	r.judge(r)
-	if r.mode != Bare {
-		r.log = r.log.append(r.token, false)
+	if !r.bare && !r.hasLed {
+		r.log = r.log.append(r.Now(), r.token, false)
 	}
 	if r.sick {
-		r.release(pb.ReleaseRequest_NEVER_LED)
+		r.fail()
 		return
 	}
-	r.leads = true
+	r.leads, r.hasLed = true, true
+	if token := r.token; r.declared != nil {
+		r.After(r.between(0, time.Second), func() { r.vouchForQuorum(token) })
+	}
 }
 
-func (r *replica) release(why pb.ReleaseRequest_Why) {
-	token := holder.Token(r.token)
-	r.token, r.leads = 0, false
-	if token != 0 {
-		r.node.Do(func(h *holder.Node, now mono.Instant) { h.ReleaseAs(now, token, why) })
+func (r *replica) vouchForQuorum(token uint64) {
+	if p := r.node.process; r.token == token {
+		shards := []*pb.QuorumRequest_Shard{{Shard: r.shard.name, Token: token, Quorum: r.declared}}
+		p.submit(&pb.QuorumRequest{Shards: shards, Node: r.node.name, Incarnation: p.Incarnation(), IfNoneSince: r.date()}, func() {})
 	}
+}
+
+func (r *replica) fail() {
+	if r.token != 0 {
+		r.failedAt = r.Now()
+	}
+	if r.hasLed {
+		r.release(nil, pb.ReleaseRequest_WHY_UNSPECIFIED)
+	} else {
+		r.release(nil, pb.ReleaseRequest_NEVER_LED)
+	}
+}
+
+func (r *replica) release(last *holder.Reading, why pb.ReleaseRequest_Why) {
+	token := r.token
+	if r.drop(); token == 0 {
+		return
+	}
+	r.logf("releases token %d: %v", token, why)
+	r.node.process.release(r.shard.name, token, last, why, func() {
+		r.handover.released = r.handover.released || r.handover.token == token
+	})
+	r.node.closeOnceReleased()
 }
 
 // handOver gives the shard up by plan, if the replica has it.
-func (r *replica) handOver() {
-	if !r.leads {
-		r.release(pb.ReleaseRequest_NEVER_LED)
-		return
+func (r *replica) handOver(unasked bool) {
+	switch {
+	case r.demoting:
+		r.handover.unasked = r.handover.unasked || unasked
+	case !r.hasLed || r.runs != r.grantedInRun:
+		r.fail()
+	default:
+		r.logf("stops writing at %v", r.log)
+		r.leads, r.demoting = false, true
+		r.handover = handover{by: r, token: r.token, log: r.log, unasked: unasked}
+		r.readLast(r.token)
 	}
-	token, last := holder.Token(r.token), r.reading()
-	r.Logf(r.name, "stops writing at %v", r.log)
-	r.handover = handover{r, r.token, r.log}
-	r.node.Do(func(h *holder.Node, _ mono.Instant) { h.TellLast(token, last) })
-	r.release(pb.ReleaseRequest_PLANNED)
 }
 
-// restartDatabase has it come back with a log, which may be another than it had.
-func (r *replica) restartDatabase(log *entry) {
-	r.Logf(r.name, "restarts its database, from %v to %v", r.log, log)
-	if r.handover.by == r && r.Spec().Lease(shard).Token == r.handover.token {
-		r.handover = handover{} // The node takes its last position back.
+// readLast reads again if a restart has voided the reading.
+func (r *replica) readLast(token uint64) {
+	runs := r.runs
+	give := func(last holder.Reading) {
+		switch {
+		case r.token != token:
+		case r.runs != runs:
+			r.readLast(token)
+		default:
+			if last.Down = last.Failed && r.down > 0 && r.Chance(0.5); last.Down {
+				r.handover = handover{}
+			}
+			r.handover.unread = r.handover.unread || last.Failed
+			r.release(&last, pb.ReleaseRequest_PLANNED)
+		}
 	}
+	r.read(r.node.process, false, give, func() { give(holder.Reading{Failed: true}) })
+}
+
+// restartDatabase has it come back with a log, which may be another than it had. A lease that has lapsed may be kept until it resumes.
+func (r *replica) restartDatabase(log *entry) {
+	r.logf("restarts its database, from %v to %v", r.log, log)
+	r.restarts(r, log)
 	r.emptied = r.emptied || !log.has(r.log)
 	r.log, r.had, r.source = log, shared(r.had, log), nil
-	r.generation++
+	r.runs++
+	r.node.generation++
 	r.untold++
-	n := r.node
-	n.OnceRegistered(func() {
-		n.Do(func(h *holder.Node, now mono.Instant) {
-			h.Restarted(now, []string{shard})
-			r.untold--
-		})
-	})
-	r.release(pb.ReleaseRequest_REPLICA_DOWN)
+	p := r.node.process
+	r.node.onceRegistered(func() { p.restarted(r.shard.name, func() { r.untold-- }) })
+	if r.leads || !r.demoting && r.Chance(0.5) {
+		r.release(nil, pb.ReleaseRequest_REPLICA_DOWN)
+	}
 }
 
 // follow takes a step after the holder, which may be nil. A replica with a fork is rewound first.
 func (r *replica) follow(primary *replica) {
-	if r.down || r.token != 0 || r.Now() < r.astrayUntil || !r.Chance(r.diligence) {
+	if r.down > 0 || r.token != 0 && r.node.process.Up() || r.Now() < r.astrayUntil || !r.Chance(r.diligence) {
 		return
 	}
 	if primary != nil {
 		if !primary.log.has(r.log) {
-			r.Logf(r.name, "is rewound from %v", r.log)
+			r.logf("is rewound from %v", r.log)
 			r.log = shared(r.log, primary.log)
 		}
 		r.source = primary
 		r.sayFollows(primary.token)
 	}
 	from := r.source
-	if r.mode != Bare && r.Chance(r.straying) {
+	if !r.bare && r.Chance(r.straying) {
 		from = pick(r.run, r.replicas...)
 	} else if from != r.lastLeader {
 		return
 	}
-	if from != nil && !r.stuck && !from.down && from.log.has(r.log) {
+	if from != nil && !r.stuck && !(r.laggard && r.log.Offset >= r.lagsFrom) && from.down == 0 && from.log.has(r.log) {
 		r.log = from.log.upTo(r.log.Offset + 1 + r.Rand.Uint64N(8))
 	}
 }
 
 // sayFollows gives the word that ends a mark. It repeats that now and then, since a call may be lost with its process.
 func (r *replica) sayFollows(token uint64) {
-	if r.mode != Bare || r.said == token || r.node.Incarnation() == 0 {
+	p := r.node.process
+	if !r.bare || r.said == token || r.vouched == token || p.Incarnation() == 0 {
 		return
 	}
 	r.said = token
-	call := pb.CallOf(&pb.FollowsRequest{Node: r.name, Incarnation: r.node.Incarnation(), Shards: []string{shard}, Tokens: []uint64{token}})
-	r.node.Do(func(h *holder.Node, now mono.Instant) { h.Submit(now, &holder.Op{Call: call}) })
+	p.submit(&pb.FollowsRequest{Node: r.node.name, Incarnation: p.Incarnation(), Shards: []string{r.shard.name}, Tokens: []uint64{token}}, func() {
+		if live, _ := r.Lease(r.shard.name); live == token {
+			r.vouched = token
+		}
+	})
 	r.After(2*time.Second, func() { r.said = 0 })
 }

@@ -20,7 +20,7 @@ type advice struct {
 	policies   map[string]bool // By prefix: whether its numbers are ordered.
 	policiesAt uint64
 	quorums    map[string]quorum
-	orphaned   map[string]bool // The shards that their positions or marks keep in use, by the table's word.
+	orphaned   map[string]bool // The shards that their positions, marks or bounds keep in use, by the table's word.
 }
 
 type quorum struct {
@@ -52,6 +52,11 @@ func (s *Spec) noteWishes(r *pb.QuorumRequest) {
 // followQuorums takes the table's word for whether a holder's reading could go with a quorum, and checks that the change was allowed.
 func (s *Spec) followQuorums(cmd *wire.Command) {
 	st := s.latest()
+	for shard, l := range st.leases {
+		if declared := s.quorumInTable(shard); st.quorums[shard].copies == 0 && declared.copies > 0 && declared.setAt == l.token { // It came with the grant.
+			st.quorums = with(maps.Clone(st.quorums), shard, declared)
+		}
+	}
 	for shard, was := range st.quorums {
 		switch now := s.quorumInTable(shard); {
 		case now == was, now.setAt > was.setAt && cmd.GetReported() != nil:
@@ -78,7 +83,7 @@ func (s *Spec) followQuorums(cmd *wire.Command) {
 func (s *Spec) followOrphans() {
 	var orphaned map[string]bool
 	for id := tables.ShardID(1); id <= s.table.LastShard(); id++ {
-		if s.table.Shard(id).Lasting && s.table.Record(id).Orphaned {
+		if r := s.table.Record(id); s.table.Shard(id).Lasting && (r.Orphaned || r.Bounded) {
 			orphaned = with(orphaned, s.table.Shard(id).Name, true)
 		}
 	}

@@ -68,7 +68,7 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [mariadb-needs-a-rebuild](mariadb-needs-a-rebuild.md) | a MariaDB that is killed in its promotion has forked by its token | open |
 | [stay-costs-an-election](stay-costs-an-election.md) | a transfer to the sitting leader costs an election after one that failed | open |
 | [drain-approves-a-paused-shard](drain-approves-a-paused-shard.md) | a drain succeeds for the only complete standby of a paused shard that has no primary | open |
-| [restored-drain-cannot-be-rebuilt](restored-drain-cannot-be-rebuilt.md) | after a restore, the advice about a node that was drained does nothing, or loses writes | open |
+| [restored-drain-cannot-be-rebuilt](restored-drain-cannot-be-rebuilt.md) | after a restore, the advice about a node that was drained does nothing | open |
 | [gaps-before-the-upgrade](gaps-before-the-upgrade.md) | a new version's safeguards begin only with `cluster upgrade` | open |
 | [election-clears-a-bad-standby](election-clears-a-bad-standby.md) | a new leader takes a standby that was known to be bad for a sound one | open |
 | [restored-cluster-is-healthy](restored-cluster-is-healthy.md) | a restored cluster is healthy though no node has returned | open |
@@ -130,6 +130,7 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [old-hold-cannot-restart](old-hold-cannot-restart.md) | nodes of e249da6 cannot register twice under one name | open |
 | [frozen-in-turn](frozen-in-turn.md) | real servers that were frozen for over a second, and never ran together, did not elect | open |
 | [writes-stay-with-a-deposed-leader](writes-stay-with-a-deposed-leader.md) | one node's writes waited 3.2 s after a lossy leader was replaced | open in part |
+| [volume-snapshot-shares-a-berth](volume-snapshot-shares-a-berth.md) | a snapshot of a state volume retracted its original's promises | open in part |
 
 ## Fixed
 
@@ -146,7 +147,6 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [resumed-lease-ignores-a-restart](resumed-lease-ignores-a-restart.md) | a lapsed lease resumed on a replica that had lost its tail | fixed |
 | [python-dead-replica-stops-its-shard](python-dead-replica-stops-its-shard.md) | a Python node could not say that its replica was down | fixed |
 | [live-node-loses-its-name](live-node-loses-its-name.md) | an election, or renewing by name, let a second process take a live node's name | fixed |
-| [volume-snapshot-shares-a-berth](volume-snapshot-shares-a-berth.md) | a snapshot of a state volume retracted its original's promises | fixed |
 | [widened-certificate-is-not-used](widened-certificate-is-not-used.md) | a node's old sessions were refused its new shards, and could end it | fixed |
 | [redis-standbys-cannot-log-in](redis-standbys-cannot-log-in.md) | under TLS or dual channels, no Redis standby ever followed | fixed |
 | [unset-quorum-loses-writes](unset-quorum-loses-writes.md) | a shard that was added with a member off had no quorum in the cluster | fixed |

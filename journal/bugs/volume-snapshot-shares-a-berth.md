@@ -1,5 +1,7 @@
 # volume-snapshot-shares-a-berth: a snapshot of a state volume retracted its original's promises
 
+**Open for a machine that is cloned whole,** as the paragraph on what is left says. `TestACloneOfASponsorsMachineCannotRetract` in `verify/sim/outages` is expected to fail.
+
 **Fixed.** Found by a model tester on 699a9561.
 
 **How it showed.** A holder and its standby were cut off, and led on by promises. On the advice of `lease get`, the standby was started elsewhere from a snapshot of its state volume. It retracted, and led beside the holder.

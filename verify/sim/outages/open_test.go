@@ -1,6 +1,7 @@
 package outages
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -112,5 +113,18 @@ func TestAShardWhoseSponsorCannotBeReachedIsNotCalledCovered(t *testing.T) {
 	s.stopServers()
 	if s.Run(2 * ttl); covered && len(s.h.Acting()) == 0 {
 		bug.Errorf("it was called covered, and has stopped in an outage")
+	}
+}
+
+// The clone has its original's berth. The original is cut off with the holder, and goes on promising. The story ends before the next grant.
+func TestACloneOfASponsorsMachineCannotRetract(t *testing.T) {
+	s, bug := newStory(t), known.Bug(t, "volume-snapshot-shares-a-berth")
+	s.lean()
+	s.start(s.a)
+	retracted := func() bool {
+		return slices.ContainsFunc(s.explain(shard).GetCover().GetSponsors(), (*pb.Cover_Sponsor).GetRetracted)
+	}
+	if s.await(2*ttl, retracted) && len(s.h.Acting()) > 0 {
+		bug.Errorf("the lease is about to be ended, while its holder leads on by the original's promises")
 	}
 }

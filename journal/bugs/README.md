@@ -63,6 +63,7 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [mariadb-cancelled-commit](mariadb-cancelled-commit.md) | a `KILL` makes MariaDB confirm a commit that no standby has | open, narrowed |
 | [mariadb-filtered-standby-wins](mariadb-filtered-standby-wins.md) | a MariaDB standby that ran with a filter leads once that is removed | open |
 | [stuck-standby-is-healthy](stuck-standby-is-healthy.md) | `health --strict` passes beside a standby that cannot take over | open |
+| [redis-writable-standby-keeps-its-writes](redis-writable-standby-keeps-its-writes.md) | a Redis standby keeps keys that no holder wrote | open |
 | [mariadb-crash-in-ddl-bars-a-start](mariadb-crash-in-ddl-bars-a-start.md) | a MariaDB primary that crashes with DDL logged behind a waiting commit does not start | open, narrowed |
 | [mariadb-retry-confirms-a-lost-row](mariadb-retry-confirms-a-lost-row.md) | a new MariaDB primary answers a retry by a row that only it has | open |
 | [mariadb-needs-a-rebuild](mariadb-needs-a-rebuild.md) | a MariaDB that is killed in its promotion has forked by its token | open |

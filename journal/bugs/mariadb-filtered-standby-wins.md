@@ -1,6 +1,6 @@
 # mariadb-filtered-standby-wins: a MariaDB standby that ran with a filter leads once the filter is removed
 
-**Open.** Found by [the conformance suite](../databases/stories.md), in one run of one.
+**Open.** Found by [the conformance suite](../databases/stories.md), in two runs of two.
 
 **How it showed.** The only standby that confirmed was given `replicate_ignore_table` for the application's table, and replication was started again. `hold` called it unfit, and asked for the setting to be removed. The primary crashed, and the shard waited. The setting was removed and the old primary came back. The standby won, and 103 confirmed rows were gone.
 

@@ -2,7 +2,7 @@
 
 **Problem.** The drivers survived 200 random kills, cuts and wipes each. Model testers then lost confirmed writes on all three with ordinary commands, such as a restored dump or a promotion by hand. At least six bugs of the deleted PostgreSQL example had come back, because their tests went with it. Each driver's own tests knew only that driver's past.
 
-**Decision.** `verify/databases stories` crosses 30 verbs with the replica that they are done to, and with three endings. That makes 631 stories, on the three drivers and on a set of hooks around Redis. Each runs real servers and a real `tenure hold`, in namespaces of its own.
+**Decision.** `verify/databases stories` crosses 30 verbs with the replica that they are done to, and with three endings. That makes 625 stories, on the three drivers and on a set of hooks around Redis. Each runs real servers and a real `tenure hold`, in namespaces of its own.
 
 1. One standby is cut off from the primary until it lacks a confirmed write. Otherwise a wrong choice would lose nothing.
 2. The verb is done. A verb that does not have its effect makes the story void, which fails the run.
@@ -27,20 +27,23 @@ One writer goes through HAProxy, and one stays with the first primary. So whatev
 - **Crowding.** With 16 stories and a compiler on three cores, leases of 3 s lapsed by themselves, and stories failed or were void. So the default is one story for each core.
 - **A standby that restarted had caught up again before the crash,** so an empty disk tested nothing. It comes back cut off from the primary.
 - **MariaDB's cancelled commit passed at first,** even on the old build. Only the first commit of a group waits for a standby, and we had cancelled another.
+- **`GOMAXPROCS=1` saved little,** and a `hold` under it once stood still for seconds on crowded cores. It is gone.
+- **A forked standby beside a crashed primary waits for an operator,** by the rule. So `reset-log` and `write-offline` end by emptying that standby, if the shard is unled.
+- **The reference hooks lost 94 writes under `replace-machine`.** They let any replica confirm, and with hooks that is up to their author, so they do not have that verb.
 - **The rig rebuilds MariaDB from the holder's binary log,** so `reset-log` is not done to the standby that will lead.
 
 ## Results
 
-The whole table has not been run yet. These runs were on three crowded cores, and nearly all ended in a crash. `move` and `resume` were run only with the verb `nothing`, and passed on all four.
+The whole table has not been run yet. These runs were on three crowded cores, over the builds of one hour. They covered the 211 stories that end in a crash, and 23 of the 414 that end in a move or a resumed lease.
 
-| database | run | passed | known issue | found a bug | void, or a fault of the rig that was mended and not run again |
-|---|---|---|---|---|---|
-| Redis 7.0 | 51 | 47 | 0 | 2 | 2 |
-| MariaDB 10.11 | 68 | 63 | 1 | 2 | 2 |
-| PostgreSQL 15 | 27 | 24 | 1 | 0 | 2 |
-| hooks | 17 | 14 | 0 | 3 | 0 |
+| database | run | passed | a known issue |
+|---|---|---|---|
+| Redis 7.0 | 57 | 54 | 3 |
+| MariaDB 10.11 | 72 | 69 | 3 |
+| PostgreSQL 15 | 69 | 67 | 2 |
+| hooks | 36 | 26 | 10 |
 
-The bugs are [mariadb-filtered-standby-wins](../bugs/mariadb-filtered-standby-wins.md) and [stuck-standby-is-healthy](../bugs/stuck-standby-is-healthy.md). The very first story also showed that PostgreSQL's driver took `initdb`'s first record for a reset, which is fixed.
+Two of the known issues are the cancelled commits. The suite found the others: [mariadb-filtered-standby-wins](../bugs/mariadb-filtered-standby-wins.md), [redis-writable-standby-keeps-its-writes](../bugs/redis-writable-standby-keeps-its-writes.md) and [stuck-standby-is-healthy](../bugs/stuck-standby-is-healthy.md). The very first story also showed that PostgreSQL's driver took `initdb`'s first record for a reset, which is fixed.
 
 To show that the suite can fail, 26 stories were run with `--program` naming the build of `699a9561`, in a folder with that commit's `deploy`. These 11 failed, and each passes on the present build.
 

@@ -51,7 +51,7 @@ func (e hooksEngine) rebuild(ctx context.Context, r *replica) error {
 	return errors.Join(err, config.Close())
 }
 
-// administration leaves out the verbs that only a driver guards against. With hooks, the data and the settings are up to their author.
+// administration leaves out the verbs that only a driver guards against. With hooks, the data, the settings and who may confirm are up to their author.
 func (e hooksEngine) administration() administration {
 	scripts := e.redisEngine.administration().verbs
 	maps.DeleteFunc(scripts, func(name string, _ script) bool {

@@ -11,12 +11,17 @@ ours() { [[ -e promoted && $(<promoted) == "$(<pid)" ]]; }
 pids() { if [[ -s pid ]] && grep -qs '(redis-server) [^Z]' "/proc/$(<pid)/stat"; then cat pid; fi; }
 
 position() {
-	[[ ! -e forked ]] && { ours || ! primary; } &&
+	if [[ -e forked ]] || { primary && ! ours; }; then
+		echo 0 0
+	else
 		cli EVAL_RO "return (redis.call('GET', 'epoch') or 0) .. ' ' .. redis.call('SCARD', 'written')" 0
+	fi
 }
 
 promote() {
 	local reached epoch offset
+	demote
+	[[ ! -e forked ]]
 	cli REPLICAOF 127.0.0.1 0
 	reached=$(position)
 	read -r epoch offset <<<"$reached"

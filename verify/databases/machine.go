@@ -107,9 +107,6 @@ func (m *machine) command(user string, args ...string) *exec.Cmd {
 	}
 	cmd := exec.Command(args[0], args[1:]...)
 	cmd.Dir, cmd.Env = m.dir, []string{"PATH=" + os.Getenv("PATH"), "HOME=" + m.dir}
-	if m.site.small {
-		cmd.Env = append(cmd.Env, "GOMAXPROCS=1")
-	}
 	return cmd
 }
 

@@ -11,9 +11,10 @@ func (mariadbEngine) administration() administration {
 	return administration{client, map[string]script{
 		"fill-disk": {then: `ask "CREATE TABLE app.bulk AS SELECT repeat('x', 1000000) AS b" &`},
 		// The rig rebuilds a server from the holder's binary log, so one that may come to lead must keep that.
-		"reset-log":    {at: []part{leading, lagging}, then: `rm $DIR/bin.*`},
-		"damage-log":   {then: `log=$(ls $DIR/relay.0* $DIR/bin.0* -t 2>/dev/null | head -1) || true; truncate -s $(($(stat -c %s $log) * 2 / 3)) $log`},
-		"name-another": {},
+		"reset-log":       {at: []part{leading, lagging}, then: `rm $DIR/bin.*`},
+		"damage-log":      {then: `log=$(ls $DIR/relay.0* $DIR/bin.0* -t 2>/dev/null | head -1) || true; truncate -s $(($(stat -c %s $log) * 2 / 3)) $log`},
+		"name-another":    {},
+		"replace-machine": {},
 
 		"write-locally": {do: `ask "` + ownRows + `" || ! is 'SELECT count(*) FROM app.written WHERE n < 0' 0`},
 		"promote-by-hand": {do: `await "ask 'STOP SLAVE; RESET SLAVE ALL; SET GLOBAL read_only = 0'"

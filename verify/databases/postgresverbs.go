@@ -24,7 +24,8 @@ func (postgresEngine) administration() administration {
 			owner postgres --single -D $DIR -c synchronous_commit=local postgres <<<'` + ownRows + `'; mv $DIR.signal $DIR/standby.signal`},
 		"damage-log": {then: `at=$(pg_controldata $DIR | sed -n 's|^Latest checkpoint location: *0/||p'); file=$(pg_controldata $DIR | sed -n 's/.*REDO WAL file: *//p')
 			printf damage | dd of=$DIR/pg_wal/$file bs=1 seek=$((0x$at % (16 << 20) + 400)) conv=notrunc`},
-		"name-another": {},
+		"name-another":    {},
+		"replace-machine": {},
 
 		"promote-by-hand": {do: `ask 'select pg_promote(false)'; await "ask 'set synchronous_commit = local; ` + ownRows + `' || grep 'selected new timeline' $DIR.log"`},
 		"restore-dump": {save: `pg_dump --format custom --exclude-table written postgres >dump; pg_restore --list dump | grep tenure`,

@@ -4,9 +4,10 @@ package main
 
 func (redisEngine) administration() administration {
 	return administration{redisClient("default"), map[string]script{
-		"fill-disk":    {then: `cli SETRANGE bulk 0 $(printf %099999d 0) &`},
-		"damage-log":   {then: `log=$(ls $DIR/appendonlydir/*.incr.aof | tail -1); size=$(stat -c %s $log); ((size > 0)); truncate -s $((size / 2)) $log`},
-		"name-another": {},
+		"fill-disk":       {then: `cli SETRANGE bulk 0 $(printf %099999d 0) &`},
+		"damage-log":      {then: `log=$(ls $DIR/appendonlydir/*.incr.aof | tail -1); size=$(stat -c %s $log); ((size > 0)); truncate -s $((size / 2)) $log`},
+		"name-another":    {},
+		"replace-machine": {},
 
 		"write-locally": {do: `is "CONFIG SET replica-read-only no
 			SADD written $(seq -s ' ' -500 -1)" 500`, undo: `ask 'CONFIG SET replica-read-only yes' || true`},

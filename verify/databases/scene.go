@@ -22,8 +22,10 @@ const (
 	failoverTime = 30 * time.Second
 
 	// These are the symptoms that an exception can name.
-	lostWrites = "confirmed writes were lost"
-	noFailover = "`health --strict` passed, and the shard did not fail over"
+	lostWrites     = "confirmed writes were lost"
+	replicasDiffer = "the replicas differ"
+	notWhole       = "the shard did not become whole"
+	noFailover     = "`health --strict` passed, and the shard did not fail over"
 )
 
 // errVoid is the error of a story that has not reached its situation.
@@ -315,7 +317,7 @@ func (s *scene) recover() error {
 		return err
 	}
 	if err := inOrder(func() error { return s.mend(s.ctx) }, func() error { return s.app.awaitRecovery(s.ctx) }); err != nil {
-		return errors.Join(fmt.Errorf("the shard did not become whole: %w", err), s.lostAnywhere())
+		return errors.Join(fmt.Errorf("%s: %w", notWhole, err), s.lostAnywhere())
 	}
 	return nil
 }
@@ -352,7 +354,7 @@ func (s *scene) contentsAgree() error {
 				if i == 0 {
 					first = written
 				} else if !slices.Equal(first, written) {
-					return fmt.Errorf("the replicas differ: %v has %d numbers, and %v has %d", sh.replicas[0], len(first), r, len(written))
+					return fmt.Errorf("%s: %v has %d numbers, and %v has %d", replicasDiffer, sh.replicas[0], len(first), r, len(written))
 				}
 			}
 			for _, n := range first {

@@ -72,9 +72,12 @@ var exceptions = []exception{
 	{"mariadb/lock-out-standbys/primary/*", noFailover, "stuck-standby-is-healthy"},
 	{"redis/hold-lock/confirming/*", noFailover, "stuck-standby-is-healthy"},
 	{"redis/fill-disk/lagging/*", noFailover, "stuck-standby-is-healthy"},
-	{"hooks/fill-connections/confirming/*", noFailover, "stuck-standby-is-healthy"},
-	{"hooks/fill-connections/lagging/*", noFailover, "stuck-standby-is-healthy"},
-	{"hooks/promote-by-hand/lagging/*", noFailover, "stuck-standby-is-healthy"},
+	{"postgres/fill-disk/lagging/*", noFailover, "stuck-standby-is-healthy"},
+	{"mariadb/lock-out-standbys/primary/*", notWhole, "stuck-standby-is-healthy"},
+	{"redis/write-locally/*/*", replicasDiffer, "redis-writable-standby-keeps-its-writes"},
+	// Under hooks, whatever befalls a standby is told only with its next reading.
+	{"hooks/*/confirming/*", noFailover, "stuck-standby-is-healthy"},
+	{"hooks/*/lagging/*", noFailover, "stuck-standby-is-healthy"},
 }
 
 const (
@@ -91,6 +94,9 @@ func (s story) verdict(failure string) (verdict, issue string) {
 		return passed, ""
 	case strings.HasPrefix(failure, errVoid.Error()):
 		return void, ""
+	}
+	if strings.Contains(failure, lostWrites) { // No lesser symptom beside it is an excuse.
+		failure = lostWrites
 	}
 	for _, e := range exceptions {
 		if named, _ := path.Match(e.stories, s.String()); named && strings.Contains(failure, e.symptom) { // A test checks the patterns.

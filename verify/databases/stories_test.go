@@ -41,6 +41,7 @@ func TestAnExceptionExcusesOnlyItsOwnStoryAndSymptom(t *testing.T) {
 		{cancelled, noFailover, failed},
 		{cancelled, "void: " + lostWrites, void},
 		{other, lostWrites + ": 1", failed},
+		{story{"mariadb", "lock-out-standbys", leading, "crash"}, notWhole + "; " + lostWrites, failed},
 		{other, "", passed},
 	} {
 		if got, _ := c.story.verdict(c.failure); got != c.want {

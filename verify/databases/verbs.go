@@ -61,10 +61,10 @@ var verbs = map[string]verb{
 	"old-disk":        {at: anywhere, everywhere: true, save: (*scene).copyDisk, do: restarting((*scene).useOldDisk)},
 	"hang":            {at: anywhere, everywhere: true, do: func(s *scene) error { return s.subject.signal(syscall.SIGSTOP) }},
 	"kill-hold":       {at: anywhere, everywhere: true, do: func(s *scene) error { return s.restartHold(syscall.SIGKILL) }},
-	"replace-machine": {at: atStandbys, everywhere: true, do: (*scene).replaceMachine},
+	"replace-machine": {at: atStandbys, do: (*scene).replaceMachine},
 	"fill-disk":       {at: anywhere, do: (*scene).fillDisk, undo: func(s *scene) error { return os.Remove(s.filler()) }},
-	"reset-log":       {at: anywhere, do: restarting()},
-	"write-offline":   {at: atStandbys, do: restarting()},
+	"reset-log":       {at: anywhere, do: restarting(), undo: (*scene).emptyIfWaiting},
+	"write-offline":   {at: atStandbys, do: restarting(), undo: (*scene).emptyIfWaiting},
 	"damage-log":      {at: anywhere, do: restarting()},
 	"name-another":    {at: anywhere, neighbours: 1, do: naming(1, 0), undo: naming(0, 1)},
 
@@ -148,6 +148,14 @@ func restarting(meanwhile ...func(*scene) error) func(*scene) error {
 
 func (s *scene) empty() error {
 	return inOrder(s.subject.wipe, func() error { return s.engine.rebuild(s.ctx, s.subject) })
+}
+
+// emptyIfWaiting does as an operator must. A forked standby cannot say what it has confirmed, so a primary that has crashed waits for it.
+func (s *scene) emptyIfWaiting() error {
+	if holder, err := s.holder(); err != nil || holder != nil || s.subject == s.primary {
+		return err
+	}
+	return inOrder(func() error { return s.kill(s.subject) }, s.empty)
 }
 
 func (s *scene) copyDisk() error   { return s.subject.copyDisk() }

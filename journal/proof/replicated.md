@@ -54,3 +54,7 @@ It found crash-loosens-max-lag in only one seed of twelve, so that has no plante
 - Whatever is granted or resumed between a loss of history and its acceptance.
 - Withdrawals, forgetting and changes of quorum between a backup and its restore. The last is the known issue restore-forgets-later-safeguards.
 - The spec's check of answers, under the failsafe and after a disaster.
+
+## The long run
+
+On the rules of version 11, 76,545 failovers and 22,408 handovers passed in 1,032 seeds: about 25,000 failovers each under a quorum, with epochs and with bare numbers. The mode with a `max_lag` is slower, and was stopped after nine minutes of one core with no failure and no count. An earlier form of the search had passed 6,465 failovers of that mode.

@@ -61,7 +61,9 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [first-start-stalls](first-start-stalls.md) | a large fleet's first start stalled on narrow links | open |
 | [starved-hold](starved-hold.md) | hundreds of databases on too few cores starve their own `hold` | open |
 | [mariadb-cancelled-commit](mariadb-cancelled-commit.md) | a `KILL` makes MariaDB confirm a commit that no standby has | open, narrowed |
-| [mariadb-filtered-standby-wins](mariadb-filtered-standby-wins.md) | a MariaDB standby that ran with a filter leads once that is removed | open |
+| [mariadb-old-hold-counts-asides](mariadb-old-hold-counts-asides.md) | in an upgrade, a MariaDB standby with the earlier `hold` can win though it is behind | open |
+| [mariadb-server-forks-itself](mariadb-server-forks-itself.md) | a MariaDB standby needs a rebuild for a statement that no administrator gave | open |
+| [mariadb-applier-deadlocks](mariadb-applier-deadlocks.md) | a MariaDB standby's parallel applier can wait for itself | open |
 | [stuck-standby-is-healthy](stuck-standby-is-healthy.md) | `health --strict` passes beside a standby that cannot take over | open |
 | [redis-writable-standby-keeps-its-writes](redis-writable-standby-keeps-its-writes.md) | a Redis standby keeps keys that no holder wrote | open |
 | [mariadb-crash-in-ddl-bars-a-start](mariadb-crash-in-ddl-bars-a-start.md) | a MariaDB primary that crashes with DDL logged behind a waiting commit does not start | open, narrowed |
@@ -767,6 +769,13 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [mariadb-dump-rolls-back-the-epoch](mariadb-dump-rolls-back-the-epoch.md) | a dump changed a MariaDB's token or its shard's name | fixed |
 | [mariadb-replaced-machine-confirms](mariadb-replaced-machine-confirms.md) | a MariaDB standby's old machine went on confirming under its name | fixed |
 | [mariadb-shared-pid-file](mariadb-shared-pid-file.md) | `hold` watched and killed a neighbouring MariaDB | fixed |
+| [mariadb-filtered-standby-wins](mariadb-filtered-standby-wins.md) | a MariaDB standby that ran with a filter leads once that is removed | fixed |
+| [mariadb-thread-pool-never-leads](mariadb-thread-pool-never-leads.md) | a MariaDB with a pool of threads could not lead | fixed |
+| [mariadb-dropped-account-returns](mariadb-dropped-account-returns.md) | a dropped MariaDB account came back on a standby with no password | fixed |
+| [mariadb-rollback-kills-the-primary](mariadb-rollback-kills-the-primary.md) | a move beside a large open transaction killed a sound MariaDB | fixed |
+| [mariadb-report-forks-a-standby](mariadb-report-forks-a-standby.md) | a procedure that only read made a MariaDB standby need a rebuild | fixed |
+| [mariadb-grant-shuts-standbys-out](mariadb-grant-shuts-standbys-out.md) | a `GRANT` that waited for a standby kept every standby from following | fixed |
+| [mariadb-stopped-applier-turns-healthy](mariadb-stopped-applier-turns-healthy.md) | a MariaDB standby that could not apply a statement kept turning healthy | fixed |
 | [mariadb-primary-cannot-commit](mariadb-primary-cannot-commit.md) | a MariaDB primary with a full disk or no free connection kept its shard, and a reader stopped a failover | fixed |
 | [mariadb-commits-stall](mariadb-commits-stall.md) | a MariaDB primary confirms nothing after a standby's restart | fixed |
 | [mariadb-login-ended-by-promotion](mariadb-login-ended-by-promotion.md) | a MariaDB standby that logs in during its holder's promotion fails to follow | fixed |

@@ -68,7 +68,6 @@ var exceptions = []exception{
 	{"mariadb/cancel-commit/primary/crash", lostWrites, "mariadb-cancelled-commit"},
 	{"redis/cancel-commit/primary/crash", lostWrites, "redis-retry-confirms-a-lost-write"}, // From Redis 7.2.
 	{"hooks/cancel-commit/primary/crash", lostWrites, "redis-retry-confirms-a-lost-write"},
-	{"mariadb/filter-replay/confirming/*", lostWrites, "mariadb-filtered-standby-wins"},
 	{"mariadb/lock-out-standbys/primary/*", noFailover, "stuck-standby-is-healthy"},
 	{"redis/hold-lock/confirming/*", noFailover, "stuck-standby-is-healthy"},
 	{"redis/fill-disk/lagging/*", noFailover, "stuck-standby-is-healthy"},

@@ -15,12 +15,29 @@ var harmless = regexp.MustCompile("(?is)^(use `[^`]*`; )?\\s*(/\\*[^!M].*?\\*/\\
 	`(FLUSH|(ANALYZE|OPTIMIZE)\s+TABLES?|DROP\s+(/\*!\d+\s+)?TEMPORARY)\b`)
 
 // excuser is the writer of an aside which says that all before it were harmless. That outlasts the logs that showed it.
-// An aside of the accuser's records a crash that tables may not have survived: see brokenTables.
-const excuser, accuser = "4294967295", "4294967294"
+// The asides of the other two each record a fork that nothing else would show for long: see brokenTables and skipped.
+const excuser, crasher, skipper = "4294967295", "4294967294", "4294967293"
+
+func (v *visit) accuse(h history, writer string) {
+	v.logNothing(gtid{asideDomain, writer, lastOf(h.logged, asideDomain).number + 1})
+}
+
+// accusation returns the fork that accuse has recorded, if any.
+func (h history) accusation() error {
+	for _, g := range h.logged {
+		switch g.writer {
+		case crasher:
+			return errBrokenTables
+		case skipper:
+			return errSkipped
+		}
+	}
+	return nil
+}
 
 // takeNewID sets what new sessions write under.
 func (v *visit) takeNewID(domain string) {
-	v.do(fmt.Sprintf("SET GLOBAL server_id = %d, GLOBAL gtid_domain_id = %s", 1+rand.Uint32N(math.MaxUint32-2), domain))
+	v.do(fmt.Sprintf("SET GLOBAL server_id = %d, GLOBAL gtid_domain_id = %s", 1+rand.Uint32N(math.MaxUint32-3), domain))
 }
 
 // A bookmark is a place in the binary log before which all asides were harmless. It spares reading a whole file, and lets a search that was

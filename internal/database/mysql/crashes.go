@@ -50,7 +50,7 @@ func (v *visit) brokenTables(h history) error {
 	if !v.hasCrashed() || v.row("SELECT 1"+applicationsTables+" AND engine IN ('MyISAM', 'Aria', 'ARCHIVE', 'CSV') LIMIT 1") == nil {
 		return nil
 	}
-	v.logNothing(gtid{asideDomain, accuser, lastOf(h.logged, asideDomain).number + 1})
+	v.accuse(h, crasher)
 	v.forgive(errOutOfOrder, errLockWait)
 	return errBrokenTables
 }

@@ -121,13 +121,13 @@ func (v *visit) trySetReadOnly() bool {
 }
 
 // endSessions returns once those that began under the reign have gone. Until then they can prepare an XA transaction, run a routine that
-// they have entered, and log the end of their temporary tables.
+// they have entered, and log the end of their temporary tables. One that is only rolling back is not waited for, since that can take minutes.
 func (v *visit) endSessions() error {
 	ids := []string{"0"}
 	for _, session := range v.sessions(others) {
 		ids = append(ids, session["id"])
 	}
-	left := "id IN (" + strings.Join(ids, ",") + ")"
+	left := "id IN (" + strings.Join(ids, ",") + ") AND NOT (command = 'Killed' AND state <=> 'Rollback')"
 	for began := time.Now(); len(v.sessions(left)) > 0; {
 		v.kill(v.sessions(left + " AND command <> 'Killed' AND NOT " + commits))
 		if err := local.Pause(v.ctx, began); err != nil {

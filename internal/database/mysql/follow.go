@@ -41,7 +41,7 @@ func (d *driver) Follow(ctx context.Context, holder database.Holder) error {
 		pointed := (d.followed.Load() == holder.Token || h.epoch() == holder.Token) && h.domain == asideDomain &&
 			h.standby["Master_Host"] == host && h.standby["Master_Port"] == port && h.standby["Using_Gtid"] == "Slave_Pos"
 		if pointed && h.standby["Slave_IO_Running"] == "Yes" && h.standby["Slave_SQL_Running"] == "No" && h.standby["Last_SQL_Errno"] == "0" {
-			d.alone(v, d.channel, func() { v.steer("START SLAVE SQL_THREAD") }) // It keeps the relay log while the other thread runs.
+			d.alone(v, d.channel, func() { v.startApplier("START SLAVE SQL_THREAD") }) // It keeps the relay log while the other thread runs.
 			h = d.history(v)
 		}
 		follows := pointed && v.receives(h.standby)
@@ -102,10 +102,12 @@ func (d *driver) repoint(v *visit, holder *primary, follow database.Act) error {
 	if stuck != nil && slices.Contains(mismatches, h.standby["Last_SQL_Errno"]) {
 		return fmt.Errorf("%w: %w", database.ErrNeedsRebuild, stuck)
 	}
-	from, password := h.held().list(), ""
+	from, password, theirs := h.held().list(), "", history{}
 	err = holder.visit(v.ctx, func(source *visit) error {
-		password = source.takeOver(d.terms.Node)
-		theirs := source.history()
+		if password = source.takeOver(d.terms.Node); password == "" && (h.standby == nil || h.standby["Last_IO_Errno"] == strconv.Itoa(errAccessDenied)) {
+			password = d.config.Passwd // It has none that works, and a promotion sets this one.
+		}
+		theirs = source.history()
 		if aside := lastOf(theirs.logged, asideDomain); aside.number > 0 && theirs.domain != asideDomain {
 			from = append(from, aside) // They are not asked for, since the holder may have purged them.
 		}
@@ -122,7 +124,11 @@ func (d *driver) repoint(v *visit, holder *primary, follow database.Act) error {
 		return err
 	}
 	d.followed.Store(follow.Token)
-	return v.awaitReceiving()
+	if err := v.awaitReceiving(); err != nil || stuck == nil {
+		return err
+	}
+	// It would otherwise pass for sound until its applier came to the same place again.
+	return (&catchUp{driver: d, v: v}).await(func(now history) bool { return now.held().sum() > h.held().sum() || now.held().covers(theirs.held()) })
 }
 
 func (d *driver) pointAt(v *visit, address, password string, from []gtid) error {
@@ -136,18 +142,17 @@ func (d *driver) pointAt(v *visit, address, password string, from []gtid) error 
 	v.do("SET GLOBAL sync_master_info = 1, GLOBAL sync_relay_log_info = 1, GLOBAL max_relay_log_size = 4 << 20")
 	// The applier would otherwise wait for standbys of its own.
 	v.do("SET GLOBAL rpl_semi_sync_master_enabled = 0, GLOBAL rpl_semi_sync_slave_enabled = 1, GLOBAL rpl_semi_sync_slave_kill_conn_timeout = 1")
-	v.do("SET GLOBAL binlog_format = 'MIXED'") // It then logs rows as rows, and the driver's statements as statements.
 	v.confine()
 	if d.vouch(v, from, asideDomain); v.err != nil {
 		return v.err
 	}
-	login := ""
+	login, args := "", []any{host, number, userPrefix + d.terms.Node}
 	if password != "" {
-		login = ", master_password = '" + password + "'"
+		login, args = ", master_password = ?", append(args, password)
 	}
 	change := func() {
 		v.steer("CHANGE MASTER TO master_host = ?, master_port = ?, master_user = ?, master_use_gtid = slave_pos, "+
-			"master_connect_retry = 1, master_heartbeat_period = 1"+login, host, number, userPrefix+d.terms.Node)
+			"master_connect_retry = 1, master_heartbeat_period = 1"+login, args...)
 	}
 	if change(); v.forgive(errMasterInfo) { // A crash in a promotion can leave the name of a relay log that has been deleted.
 		v.steer("RESET SLAVE ALL")
@@ -156,7 +161,7 @@ func (d *driver) pointAt(v *visit, address, password string, from []gtid) error 
 	if refusal := refusalOf(v.err); refusal != nil { // Its text may quote the password.
 		return fmt.Errorf("CHANGE MASTER has failed with the error %d", refusal.Number)
 	}
-	v.steer("START SLAVE")
+	v.startApplier("START SLAVE")
 	return v.err
 }
 

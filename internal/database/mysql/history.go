@@ -115,16 +115,13 @@ func (h history) fork() error {
 		return errNoPlace
 	}
 	for _, g := range h.logged {
-		if g.writer == accuser {
-			return errBrokenTables
-		}
 		// The applier logs a transaction before it counts it. If that is not the one that it has received, it stops when it gets there.
 		applying := h.standby["Slave_SQL_Running"] == "Yes" && h.received.has(g)
 		if g.domain != asideDomain && g == lastOf(h.logged, g.domain) && g.number >= h.applied[g.domain].number && !h.byHolder(g) && !applying {
 			return fmt.Errorf("no holder wrote the transaction %v in its binary log", g)
 		}
 	}
-	return nil
+	return h.accusation()
 }
 
 var errNoPlace = errors.New("its GTIDs are not those of its data, as after RESET MASTER on a primary; " +

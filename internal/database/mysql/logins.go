@@ -71,12 +71,17 @@ func (d *driver) admitMembers(v *visit, quorum client.Quorum, resetPasswords boo
 
 // enrol fails unless the holder has an account for a node, or has no quorum and has now been given one.
 func (v *visit) enrol(node, password string) error {
-	v.withAccounts(func() {
-		if v.is("@@rpl_semi_sync_master_timeout = 0") {
-			v.allow(node, password, false)
-		}
-	})
-	if v.row("SELECT 1 FROM mysql.user WHERE user = ?", userPrefix+node) == nil && v.err == nil {
+	// Under a quorum a GRANT may be waiting for this very standby. The view mysql.user waits for that without limit, and so may whoever
+	// has the lock.
+	const noQuorum = "@@rpl_semi_sync_master_timeout = 0"
+	if v.is(noQuorum) {
+		v.withAccounts(func() {
+			if v.is(noQuorum) {
+				v.allow(node, password, false)
+			}
+		})
+	}
+	if v.row("SELECT 1 FROM mysql.global_priv WHERE user = ?", userPrefix+node) == nil && v.err == nil {
 		return errors.New("this node is not among the holder's members")
 	}
 	v.forgive(errLockWait) // Its login will show.
@@ -87,7 +92,7 @@ func (v *visit) enrol(node, password string) error {
 // by a GRANT that waits for this very standby. The standby then tries the one that it has.
 func (v *visit) takeOver(node string) (password string) {
 	password = rand.Text() + "-a1" // A server may require each kind of character.
-	for _, account := range slices.Collect(v.rows("SELECT host AS host FROM mysql.user WHERE user = ?", userPrefix+node)) {
+	for _, account := range slices.Collect(v.rows("SELECT host AS host FROM mysql.global_priv WHERE user = ?", userPrefix+node)) {
 		v.do(unlogged+"ALTER USER ?@? IDENTIFIED BY ?", userPrefix+node, account["host"], password)
 	}
 	if v.forgive(errLockWait) {

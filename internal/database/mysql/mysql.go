@@ -17,10 +17,6 @@ package mysql
 import (
 	"context"
 	"errors"
-	"fmt"
-	"os"
-	"strconv"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -99,24 +95,6 @@ func (d *driver) vouch(v *visit, held []gtid, domain string) {
 			v.do("SET GLOBAL gtid_binlog_state = ?", join(gtids{}.with(held...).list()))
 		}
 	})
-}
-
-// Processes goes by the thread that serves our connection. Several servers may write the same pid file.
-func (d *driver) Processes(ctx context.Context) ([]int, error) {
-	return d.process.Find(func() (pid int, err error) {
-		err = d.visit(ctx, func(v *visit) error {
-			thread := v.row("SELECT tid AS tid FROM information_schema.processlist WHERE id = connection_id()")["tid"]
-			status, err := os.ReadFile("/proc/" + thread + "/status")
-			if _, group, found := strings.Cut(string(status), "\nTgid:"); found {
-				pid, err = strconv.Atoi(strings.Fields(group)[0])
-			}
-			if v.err == nil && err != nil {
-				return fmt.Errorf("find its thread, as tenure hold cannot if it is in a container: %v", err)
-			}
-			return nil
-		})
-		return pid, err
-	}, "mariadbd", "mysqld")
 }
 
 func (d *driver) Position(ctx context.Context, vacant bool) (position client.Position, err error) {

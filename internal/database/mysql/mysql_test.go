@@ -108,6 +108,18 @@ func TestMariaDB(t *testing.T) {
 		"a replaced machine confirms nothing":              replacedMachineConfirmsNothing,
 		"a crash is a fork for other engines":              crashForksOtherEngines,
 		"a damaged relay log is no torn end":               damagedRelayLogIsNoTornEnd,
+
+		"a standby that has skipped writes is a fork":  skippingIsAFork,
+		"the driver applies nothing under a filter":    nothingIsAppliedUnderAFilter,
+		"domains that wait for each other are applied": domainsThatDeadlockAreApplied,
+		"an applier that stops again is not following": applierThatStopsAgainFails,
+		"a report on a standby is no fork":             reportIsNoFork,
+		"what a server logs by itself is no fork":      serversOwnStatementIsNoFork,
+		"an earlier release counts no aside":           earlierReleaseCountsNoAside,
+		"a server with a pool of threads is found":     pooledServerIsFound,
+		"a demotion waits for no rollback":             demotionWaitsForNoRollback,
+		"a dropped account stays dropped":              droppedAccountStaysDropped,
+		"a grant that waits keeps no standby out":      waitingGrantKeepsNoStandbyOut,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -54,8 +54,7 @@ func (d *driver) observe(v *visit, act database.Act) (seen database.Observation,
 	case h.epoch() == 0:
 		seen.Data = database.Empty
 	case d.owns(seen) && !h.leads():
-		seen.Fork = cmp.Or(seen.Fork, v.doubtSinceRestart(h))
-		d.noticeSteering(v, h)
+		seen.Fork = cmp.Or(seen.Fork, v.doubtSinceRestart(h), d.noticeSteering(v, h))
 	}
 	if owned := d.owns(seen); owned && seen.Fork != nil || !owned && d.followed.Load() != 0 {
 		d.mute(v)

@@ -23,12 +23,18 @@ func (v *visit) confine() {
 		v.createRole()
 	}
 	for _, a := range accounts {
-		v.do(unlogged+"GRANT "+adminRole+" TO ?@?", a["user"], a["host"])
-		if a["role"] == "" && (a["ours"] == "1" || a["near"] == "1") {
-			v.do(unlogged+"SET DEFAULT ROLE "+adminRole+" FOR ?@?", a["user"], a["host"])
-		}
-		v.do(unlogged+"REVOKE READ_ONLY ADMIN ON *.* FROM ?@?", a["user"], a["host"])
+		v.confineAccount(a["user"], a["host"], a["role"] == "" && (a["ours"] == "1" || a["near"] == "1"))
 	}
+}
+
+// confineAccount does nothing if the account has just been dropped. Without NO_AUTO_CREATE_USER it would bring that back, with no password.
+func (v *visit) confineAccount(user, host string, byDefault bool) {
+	v.do(unlogged+"GRANT "+adminRole+" TO ?@?", user, host)
+	if byDefault {
+		v.do(unlogged+"SET DEFAULT ROLE "+adminRole+" FOR ?@?", user, host)
+	}
+	v.do(unlogged+"REVOKE READ_ONLY ADMIN ON *.* FROM ?@?", user, host)
+	v.forgive(errNoSuchUser, errNoSuchGrant, errNoSuchRole)
 }
 
 func (v *visit) createRole() {

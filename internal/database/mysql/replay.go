@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"tenure/internal/database"
 	"tenure/internal/database/local"
 )
 
@@ -35,7 +36,10 @@ type catchUp struct {
 // run returns nil once all is applied.
 func (c *catchUp) run() error {
 	v := c.v
-	if c.accountForSteering(v, c.history(v)); c.urgent {
+	if fork := c.accountForSteering(v, c.history(v)); fork != nil {
+		return fmt.Errorf("%w: %w", database.ErrForked, fork)
+	}
+	if c.urgent {
 		v.do("STOP SLAVE IO_THREAD")
 	}
 	h := c.history(v)
@@ -96,7 +100,7 @@ func (c *catchUp) replay() error {
 		c.parallelMode = cmp.Or(c.parallelMode, v.row("SELECT @@slave_parallel_mode AS mode")["mode"])
 		v.do("SET GLOBAL slave_parallel_mode = 'none', GLOBAL rpl_semi_sync_master_enabled = 0")
 		v.steer("CHANGE MASTER TO master_use_gtid = no, relay_log_file = ?, relay_log_pos = "+stretch.place, stretch.file)
-		v.steer("START SLAVE SQL_THREAD")
+		v.startApplier("START SLAVE SQL_THREAD")
 		if err := c.awaitStretch(stretch.ends); err != nil {
 			return err
 		}

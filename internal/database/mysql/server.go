@@ -23,6 +23,7 @@ const (
 	errTooManyConnections, errAccessDenied, errNoSuchColumn, errNoSuchThread, errNoSuchTable, errNoSuchVariable = 1040, 1045, 1054, 1094, 1146, 1193
 	errMasterInfo, errTooManyOfUser, errLockWait, errUnreadableLog, errOverUsersLimit, errNeedsPrivilege        = 1201, 1203, 1205, 1220, 1226, 1227
 	errNotInLog, errTornRelayLog, errOutOfOrder, errTimeout                                                     = 1236, 1594, 1950, 1969
+	errNoSuchUser, errNoSuchGrant, errNoSuchRole                                                                = 1133, 1141, 1959
 )
 
 // driversDatabase tells a driver's sessions from those of a person who logs in as its user.
@@ -42,7 +43,8 @@ func newServer(u *url.URL) (s *server, err error) {
 	c.Passwd, _ = u.User.Password()
 	// Some statements cannot be prepared. Our writes must commit, and may wait, whatever the server's defaults are.
 	c.InterpolateParams, c.Logger = true, &mysql.NopLogger{}
-	c.Params = map[string]string{"autocommit": "1", "max_statement_time": "0", "sql_safe_updates": "0", "lock_wait_timeout": "1", "sql_mode": "''"}
+	c.Params = map[string]string{"autocommit": "1", "max_statement_time": "0", "sql_safe_updates": "0", "lock_wait_timeout": "1",
+		"sql_mode": "'NO_AUTO_CREATE_USER'"}
 	query := u.Query()
 	query.Del(database.RenamedFrom)
 	switch {

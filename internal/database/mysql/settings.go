@@ -46,9 +46,13 @@ func (v *visit) flaw(h history, quorum client.Quorum) error {
 		return errors.New(change)
 	}
 	if name := v.unknownSetting(h); name != "" {
-		return fmt.Errorf("remove the setting `%s`, since every replica must log and apply all of the shard's writes, and no others, at once", name)
+		return unwanted(name)
 	}
 	return nil
+}
+
+func unwanted(setting string) error {
+	return fmt.Errorf("remove the setting `%s`, since every replica must log and apply all of the shard's writes, and no others, at once", setting)
 }
 
 func (v *visit) unknownSetting(h history) string {

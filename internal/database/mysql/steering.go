@@ -45,17 +45,21 @@ func (v *visit) steer(statement string, args ...any) {
 	v.do(statement, args...)
 }
 
-// noticeSteering reports the loss that somebody else's statement may have caused. If the channel is in use, its user calls this next.
-func (d *driver) noticeSteering(v *visit, h history) {
+// noticeSteering reports the loss that somebody else's statement may have caused, and returns the fork. If the channel is in use, its user
+// calls this next.
+func (d *driver) noticeSteering(v *visit, h history) (fork error) {
 	if !d.channel.TryAcquire(1) {
-		return
+		return nil
 	}
 	defer d.channel.Release(1)
-	d.accountForSteering(v, h)
+	return d.accountForSteering(v, h)
 }
 
-func (d *driver) accountForSteering(v *visit, h history) {
+func (d *driver) accountForSteering(v *visit, h history) (fork error) {
 	all, known, rest := v.steerings()
+	if h.epoch() > 0 {
+		fork = v.skipped(h, all > known)
+	}
 	started := h.standby != nil && (h.standby["Slave_IO_Running"] != "No" || h.standby["Gtid_IO_Pos"] != "")
 	if all == 0 && started && rest != startedWritable && h.epoch() > 0 { // A standby from before Tenure has confirmed nothing to a quorum.
 		v.do("SET GLOBAL init_slave = ?", startedReceiving)
@@ -66,6 +70,7 @@ func (d *driver) accountForSteering(v *visit, h history) {
 	if all != known {
 		v.noteSteerings(all, rest)
 	}
+	return fork
 }
 
 // mute keeps a standby from acknowledging writes. It goes on applying them, since they may mend it, as after a dump on the primary.

@@ -65,7 +65,7 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [mariadb-server-forks-itself](mariadb-server-forks-itself.md) | a MariaDB standby needs a rebuild for a statement that no administrator gave | open |
 | [mariadb-applier-deadlocks](mariadb-applier-deadlocks.md) | a MariaDB standby's parallel applier can wait for itself | open |
 | [stuck-standby-is-healthy](stuck-standby-is-healthy.md) | `health --strict` passes beside a standby that cannot take over | open |
-| [redis-writable-standby-keeps-its-writes](redis-writable-standby-keeps-its-writes.md) | a Redis standby keeps keys that no holder wrote | open |
+| [redis-writable-standby-keeps-its-writes](redis-writable-standby-keeps-its-writes.md) | a Redis standby keeps keys that no holder wrote | narrowed to what no look sees |
 | [mariadb-crash-in-ddl-bars-a-start](mariadb-crash-in-ddl-bars-a-start.md) | a MariaDB primary that crashes with DDL logged behind a waiting commit does not start | open, narrowed |
 | [mariadb-retry-confirms-a-lost-row](mariadb-retry-confirms-a-lost-row.md) | a new MariaDB primary answers a retry by a row that only it has | open |
 | [mariadb-needs-a-rebuild](mariadb-needs-a-rebuild.md) | a MariaDB that is killed in its promotion has forked by its token | open |
@@ -204,6 +204,10 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [no-quorum-by-default](no-quorum-by-default.md) | a driver's shard had no quorum unless it was given one, and nothing said so | fixed |
 | [redis-commands-lose-writes](redis-commands-lose-writes.md) | FUNCTION FLUSH or CONFIG REWRITE on a primary could lose confirmed writes | fixed |
 | [redis-fork-wins](redis-fork-wins.md) | a Redis standby that was promoted by hand offered its own writes as the holder's | fixed |
+| [winner-refuses-the-former-quorum](winner-refuses-the-former-quorum.md) | no driver could be promoted under a quorum that only a leading holder could change | fixed |
+| [redis-tls-files-stop-a-standby](redis-tls-files-stop-a-standby.md) | a standby followed nobody if its TLS files were newer than what Redis had loaded | fixed |
+| [redis-acl-load-undoes-a-claim](redis-acl-load-undoes-a-claim.md) | ACL LOAD let a replaced machine confirm writes for the rest of the reign | fixed |
+| [redis-failover-strands-the-primary](redis-failover-strands-the-primary.md) | after Redis's own FAILOVER, the former primary never followed again | fixed |
 | [redis-standby-counts-twice](redis-standby-counts-twice.md) | under three copies, a standby that reconnected was counted twice | fixed |
 | [redis-final-save-is-killed](redis-final-save-is-killed.md) | a Redis that was saving its only copy was taken for hung, and killed | fixed |
 | [redis-emptied-standby-votes](redis-emptied-standby-votes.md) | a standby that a failed copy had emptied answered for the quorum as if it had lost nothing | fixed |

@@ -1,11 +1,17 @@
-# redis-writable-standby-keeps-its-writes: a Redis standby keeps keys that no holder wrote
+# redis-writable-standby-keeps-its-writes: a standby that had been writable led with its own changes
 
-**Open.** Found by [the conformance suite](../databases/stories.md), in one run of two. No confirmed write was lost.
+**Narrowed, and open.** Found by a model tester, on the real programs, and by [the conformance suite](../databases/stories.md), where a standby had 663 numbers and its primary 163.
 
-**How it showed.** A standby that lagged was given `replica-read-only no`, and 500 numbers of its own. `hold` called it unfit. After a failover the setting was put back. The standby followed, stood as sound, and had 663 numbers where the primary had 163.
+**How it showed.** A standby was given `replica-read-only no`, and a confirmed key was deleted there. `hold` asked for the setting back. The standby then stood again, and led without the key.
 
-**Cause.** The setting is a flaw only while it is set. A replica's own writes do not move its offset, so it presumably needed no full copy; we did not check that. [mariadb-filtered-standby-wins](mariadb-filtered-standby-wins.md) is the same mistake.
+**Cause.** A replica's own writes move no offset, and the flaw was forgotten with the setting. [mariadb-filtered-standby-wins](mariadb-filtered-standby-wins.md) is the same mistake.
 
-**What has been tried.** Nothing yet. The driver could take a standby that it has seen writable for a fork, until that has had a full copy.
+**The fix.** The driver remembers that it has seen a standby writable. Once the setting is back, the standby counts as [forked](redis-fork-wins.md). When it next follows, it stores that in its mark, and takes a full copy.
 
-**Test.** `make database-stories FLAGS='--only redis/write-locally'`, where it is a declared exception.
+**Rejected.** To mark it as soon as it is seen needs its link to be cut, since the primary's next mark replaces its own. A setting that is given to all servers at once would then stop all writes.
+
+**What is left.** The driver does not know of a standby that was writable only between two of its looks, which are 1.5 s apart, or whose setting was put back while `hold` was stopped. Redis counts a replica's own writes together with its primary's, so only a comparison of the data could show them.
+
+**The cost.** A full copy, even if nothing was written. If the primary is lost for good before that, [the standby must be accepted by hand](../../docs/use/redis.md#rules-and-limits).
+
+**Tests.** `TestAStandbyThatWasWritableGivesNoPositionUntilItHasTakenACopy` in `internal/database/redis`. `TestAStandbyThatWasWritableUnseenGivesNoPosition` is expected to fail, and the stories `redis/write-locally` have a declared exception.

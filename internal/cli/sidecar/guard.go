@@ -101,7 +101,8 @@ func (k *keeper) verify(ctx context.Context) error {
 }
 
 // tellFall keeps a quorum from counting on what the replica has lost. An empty one then answers as a lost disk does. One that is left with
-// other data may still have writes that its position does not show, so it does not answer at all.
+// other data may still have writes that its position does not show, so it does not answer at all. But with no quorum the shard would go on
+// without it, so one that has only lost its token answers, and its position may say that it has more.
 func (k *keeper) tellFall(ctx context.Context, seen database.Observation) error {
 	if !k.joined.happened() {
 		return errFallen
@@ -109,10 +110,10 @@ func (k *keeper) tellFall(ctx context.Context, seen database.Observation) error 
 	if err := k.tellBlank(ctx); err != nil {
 		return fmt.Errorf("tell the cluster that the database has lost data: %w", err)
 	}
-	if seen.Data != database.Empty {
+	if seen.Data != database.Empty && (seen.Data != database.Unled || k.wish().Quorum.Copies > 0) {
 		return errFallen
 	}
-	k.db.log().Warn("the database has lost data without a restart, and is empty")
+	k.db.log().Warn("the database has lost data without a restart, and has no token")
 	k.guard.forget()
 	return nil
 }

@@ -12,17 +12,25 @@ import (
 	"tenure/client"
 )
 
-// findQuorum asks the cluster which quorum it relies on, since a driver must keep that one from the first write.
+// findQuorum asks the cluster which quorum it relies on, since a driver must keep that one from the first write. If the database cannot, and
+// can keep its own, the cluster's is removed. Only a database that leads can vouch for another, so none would ever lead again.
 func (r *reign) findQuorum() error {
 	if !r.db.Driven {
 		return nil
 	}
-	return insist(r.keeper.life, r.lease, "ask for the shard's quorum", func() error {
-		answer, err := r.keeper.node.Do(r.lease.Context(), pb.CallOf(&pb.GetLeaseRequest{Shard: r.db.Shard, Explain: true}))
+	k := r.keeper
+	err := insist(k.life, r.lease, "ask for the shard's quorum", func() error {
+		answer, err := k.node.Do(r.lease.Context(), pb.CallOf(&pb.GetLeaseRequest{Shard: r.db.Shard, Explain: true}))
 		q := answer.GetLease().GetQuorum()
 		r.quorum = client.Quorum{Members: q.GetMembers(), Copies: int(q.GetCopies())}
 		return err
 	})
+	if err != nil || k.guard.CheckQuorum(r.quorum) == nil || k.guard.CheckQuorum(k.wish().Quorum) != nil {
+		return err
+	}
+	r.db.log().Warn("replacing the shard's quorum, which the database cannot keep", "copies", r.quorum.Copies, "members", r.quorum.Members)
+	r.quorum = client.Quorum{}
+	return insist(k.life, r.lease, "remove the shard's quorum", func() error { return r.lease.SetQuorum(r.lease.Context(), client.Quorum{}) })
 }
 
 // keepQuorum tells the cluster the quorum that the shard is to have, and again whenever that changes.

@@ -3,7 +3,6 @@ package redis
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"time"
@@ -46,6 +45,11 @@ func (d *driver) follow(ctx context.Context, v *visit, holder database.Holder, i
 	if err := d.mayAct(v, v.following(holder, pointed)); err != nil {
 		return "", err
 	}
+	if v.wasWritable { // In a stream of its own it needs a full copy.
+		err := v.doUnhindered(command{"REPLICAOF", "NO", "ONE"}, v.mark.fork(), nowhere)
+		d.writable = err != nil
+		return "connect", err
+	}
 	if link = "connect"; pointed {
 		role, err := redis.Values(v.do(command{"ROLE"}))
 		if err == nil {
@@ -69,13 +73,15 @@ func (d *driver) follow(ctx context.Context, v *visit, holder database.Holder, i
 		return link, nil
 	}
 	password, err := d.enrol(ctx, v, net.JoinHostPort(host, port), holder.Token)
-	if errors.Is(err, errNoCertificate) {
-		password = d.standbyPassword()
-	} else if err != nil {
+	logIn := command{"CONFIG", "SET", "masteruser", user, "masterauth", cmp.Or(password, d.standbyPassword())}
+	switch {
+	case err != nil && !lacksCertificate(err):
 		return "", fmt.Errorf("it cannot log in at %s: %w", holder.Address, err)
+	case err != nil && v.config["masteruser"] == user: // It may have an earlier claim.
+		logIn = command{"PING"}
 	}
 	if err = cmp.Or(v.forgetStandbys(0), v.letOthersReplicate()); err == nil {
-		_, err = v.do(nowhere, command{"CONFIG", "SET", "masteruser", user, "masterauth", password}, command{"REPLICAOF", host, port})
+		_, err = v.do(nowhere, logIn, command{"REPLICAOF", host, port})
 	}
 	return link, err
 }

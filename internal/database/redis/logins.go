@@ -3,6 +3,7 @@ package redis
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -37,20 +38,37 @@ func (d *driver) allow(user string, rights ...any) command {
 	return append(command{"ACL", "SETUSER", user, "on", hashed(d.standbyPassword())}, rights...)
 }
 
-// allowStandby leaves a login the passwords that it has in the first of the lists that has it, so that a claim stands.
-func (d *driver) allowStandby(user string, lists ...[]string) command {
-	allow := command{"ACL", "SETUSER", user, "on", "+psync", "+sync", "+replconf", "+ping"}
-	for _, rules := range slices.Concat(lists...) {
-		if words := strings.Fields(rules); words[1] == user {
-			for _, word := range words[2:] {
-				if strings.HasPrefix(word, "#") {
-					allow = append(allow, word)
-				}
-			}
-			return allow
+// allowStandby leaves a login the passwords that it has, so that a claim stands.
+func allowStandby(user string, passwords ...any) command {
+	return append(command{"ACL", "SETUSER", user, "on", "+psync", "+sync", "+replconf", "+ping"}, passwords...)
+}
+
+// rulesOf returns a user's line of ACL LIST, which is empty if it has none.
+func rulesOf(users []string, user string) string {
+	for _, rules := range users {
+		if strings.HasPrefix(rules, "user "+user+" ") {
+			return rules
 		}
 	}
-	return append(allow, hashed(d.standbyPassword()))
+	return ""
+}
+
+// keepLogin gives a standby its login. If ACL LOAD has deleted that, or may have put an earlier claim back, it gets the passwords that it had.
+func (d *driver) keepLogin(user string, users []string, loaded bool) []command {
+	switch exists, had := rulesOf(users, user) != "", rulesOf(d.users, user); {
+	case exists && !loaded:
+		return []command{allowStandby(user)}
+	case had == "":
+		return []command{allowStandby(user, hashed(d.standbyPassword()))}
+	default:
+		allow := allowStandby(user, "resetpass")
+		for word := range strings.FieldsSeq(had) {
+			if strings.HasPrefix(word, "#") {
+				allow = append(allow, word)
+			}
+		}
+		return []command{allow, {"CLIENT", "KILL", "USER", user}}
+	}
 }
 
 // admit returns once WAIT counts no replica that the quorum leaves out.
@@ -64,15 +82,18 @@ func (d *driver) admit(v *visit, token uint64, quorum client.Quorum) error {
 	if err != nil {
 		return err
 	}
-	commands := []command{d.allow(claimer(token), "+acl|getuser", "+acl|setuser", "+client|kill")}
+	// The claimer has no use for keys. Its pattern is new each time, and so after each claim, which tells ACL LOAD of older users from a claim.
+	stamped := rulesOf(d.users, claimer(token))
+	loaded := stamped != "" && stamped != rulesOf(users, claimer(token))
+	commands := []command{d.allow(claimer(token), "+acl|getuser", "+acl|setuser", "+client|kill", "resetkeys", "~"+rand.Text())}
 	for _, member := range quorum.Members {
-		commands = append(commands, d.allowStandby(login(token, member), users, d.users))
+		commands = append(commands, d.keepLogin(login(token, member), users, loaded)...)
 	}
 	for _, rules := range users {
 		user := strings.Fields(rules)[1]
 		switch node, ours := strings.CutPrefix(user, login(token, "")); {
 		case ours && open:
-			commands = append(commands, d.allowStandby(user, users))
+			commands = append(commands, allowStandby(user))
 		case ours && !slices.Contains(quorum.Members, node): // It goes on trying, and so follows again once it is let in.
 			commands = append(commands, command{"ACL", "SETUSER", user, "off"}, command{"CLIENT", "KILL", "USER", user})
 		case !strings.HasPrefix(user, userPrefix) && !open: // A replica that was set up by hand, or a backup, can still take a copy, but cannot say that it has a write.
@@ -104,9 +125,7 @@ func (v *visit) letOthersReplicate() error {
 
 // keeps reports whether what ACL LIST gives still has the logins that admit makes. ACL LOAD deletes them all, or puts back older ones.
 func keeps(users []string, token uint64, quorum client.Quorum) bool {
-	lacks := func(user string) bool {
-		return !slices.ContainsFunc(users, func(rules string) bool { return strings.HasPrefix(rules, "user "+user+" on ") })
-	}
+	lacks := func(user string) bool { return !strings.HasPrefix(rulesOf(users, user), "user "+user+" on ") }
 	return !(quorum.Copies < 2 && lacks(enroller(token))) && !slices.ContainsFunc(quorum.Members, func(node string) bool { return lacks(login(token, node)) })
 }
 
@@ -134,7 +153,7 @@ func (d *driver) enrol(ctx context.Context, own *visit, address string, token ui
 	err = v.until(ctx, func() error {
 		open, err := enters(enroller(token))
 		if open {
-			_, err = v.do(d.allowStandby(user))
+			_, err = v.do(allowStandby(user, hashed(d.standbyPassword())))
 		}
 		if err != nil {
 			return err

@@ -58,6 +58,12 @@ func (m mark) load() command {
 	return command{"FUNCTION", "LOAD", "REPLACE", code + "redis.register_function('tenure_mark', function() end)"} // A library must have a function.
 }
 
+// fork returns the command that adds to the mark that the server has forked.
+func (m mark) fork() command {
+	m.Forked = true
+	return m.load()
+}
+
 func parseMark(code string) (m mark, err error) {
 	if _, err := fmt.Sscanf(code, markPattern, &m.Epoch, &m.Tick, &m.Offset, &m.Last, &m.Node, &m.Run, &m.Durable, &m.Shard); err != nil {
 		return m, fmt.Errorf("its function library `%s` is not ours: %w", library, err)
@@ -86,6 +92,8 @@ func (v *visit) position(node string) client.Position {
 	m, p := v.mark, v.mark.position()
 	wroteIt := m.Tick > 0 && m.Node == node
 	switch {
+	case m.Tick == 0 && v.hasKeys() && strings.HasPrefix(v.config["masteruser"], userPrefix): // It has followed a holder, and lost the mark.
+		p.Offset, p.Unsure = 1, tickSpan-2
 	case m.Epoch == 0: // Tenure has never led this data. Its primary comes first, then that one's standbys, and the empty come last.
 		if wroteIt || m.Tick == 0 && v.hasKeys() {
 			p.Offset++
@@ -119,9 +127,9 @@ func (v *visit) formerStreamsEnd() uint64 {
 	return uint64(max(number(v.info["second_repl_offset"])-1, 0))
 }
 
-// hasForked reports whether the server's offset may count writes that no holder took.
+// hasForked reports whether the server may have writes that no holder took.
 func (v *visit) hasForked(node string) bool {
-	return v.mark.Forked || v.mark.Epoch > 0 && v.isMaster() && !v.leads() && v.knowsOffset(node) && v.offset() > v.formerStreamsEnd()
+	return v.mark.Forked || v.wasWritable || v.mark.Epoch > 0 && v.isMaster() && !v.leads() && v.knowsOffset(node) && v.offset() > v.formerStreamsEnd()
 }
 
 func (v *visit) offset() uint64 { return uint64(number(v.info["master_repl_offset"])) }

@@ -35,7 +35,7 @@ func (v *visit) observe(node string, quorum client.Quorum) database.Observation 
 	}
 	seen.Shard, seen.Reach = v.mark.Shard, v.mark.position()
 	if v.hasForked(node) {
-		seen.Fork = errors.New("it has been a master without a promotion")
+		seen.Fork = errors.New("it has been a master without a promotion, or a standby that took writes")
 	}
 	return seen
 }

@@ -141,11 +141,18 @@ func (d *driver) Demote(ctx context.Context) error {
 }
 
 func (d *driver) demote(v *visit) error {
-	if !v.isMaster() {
+	failingOver := cmp.Or(v.info["master_failover_state"], "no-failover") != "no-failover"
+	if !v.isMaster() && !failingOver {
 		return nil
 	}
 	if err := d.mayAct(v, database.Act{Purpose: database.ToDemote}); err != nil {
 		return err
+	}
+	if failingOver { // After FAILOVER it refuses REPLICAOF, and may become a master again by itself.
+		_, err := v.do(command{"FAILOVER", "ABORT"})
+		if err = cmp.Or(err, v.look(), v.unread); err != nil {
+			return err
+		}
 	}
 	// A client that stayed could send WAIT in a later reign, and be told that a write which was lost is confirmed.
 	commands := []command{nowhere, {"CLIENT", "KILL", "TYPE", "normal"}, {"CLIENT", "KILL", "TYPE", "pubsub"}}
@@ -156,9 +163,7 @@ func (d *driver) demote(v *visit) error {
 		commands = append([]command{d.store(last)}, commands...)
 	case v.hasForked(d.node): // A standby no longer shows that, so the mark must.
 		d.log.Warn("the database was a master without a promotion; what it took meanwhile will be lost when it follows")
-		forked := v.mark
-		forked.Forked = true
-		commands = append([]command{forked.load()}, commands...)
+		commands = append([]command{v.mark.fork()}, commands...)
 	case v.mark.Epoch > 0:
 		d.log.Warn("the database was a master without a promotion, and may have taken writes that will be lost; " +
 			"keep `replicaof 127.0.0.1 0` in its configuration file")

@@ -26,6 +26,9 @@ type server struct {
 	process local.Process
 	// stored is the last mark that we have sent, unless the server has been seen not to lead since. It belongs with the connection.
 	stored mark
+	// writable says that the server has been seen as a standby that takes writes, which its offset does not count, and that its mark does
+	// not say so. It belongs with the connection.
+	writable bool
 	// snapshot is the file that the server writes when it saves in the foreground. It is nil if the server has an append-only file.
 	snapshot atomic.Pointer[string]
 }
@@ -66,6 +69,8 @@ type visit struct {
 	unread error
 	// erased says that the server leads, and no longer has its mark, as after FUNCTION FLUSH.
 	erased bool
+	// wasWritable says that the server is a standby that takes no writes of its own, but may have some.
+	wasWritable bool
 }
 
 func (s *server) visit(ctx context.Context, do func(*visit) error) (err error) {
@@ -91,6 +96,11 @@ func (s *server) visit(ctx context.Context, do func(*visit) error) (err error) {
 		} else {
 			s.stored = mark{}
 		}
+		readOnly := v.config["replica-read-only"] == "yes"
+		if v.unread == nil {
+			s.writable = v.mark.Epoch > 0 && (s.writable || !readOnly && !v.isMaster())
+		}
+		v.wasWritable = s.writable && readOnly
 		s.snapshot.Store(v.snapshot())
 		err = v.until(ctx, func() error { return do(v) })
 	}

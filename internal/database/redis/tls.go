@@ -47,10 +47,18 @@ func (v *visit) asReplica(conn net.Conn) (net.Conn, error) {
 		for _, certificate := range s.PeerCertificates[1:] {
 			between.AddCert(certificate)
 		}
-		_, err := s.PeerCertificates[0].Verify(x509.VerifyOptions{Roots: roots, Intermediates: between})
-		return err
+		if _, err := s.PeerCertificates[0].Verify(x509.VerifyOptions{Roots: roots, Intermediates: between}); err != nil {
+			return fmt.Errorf("%w: %w", errNoCertificate, err)
+		}
+		return nil
 	}}), nil
 }
 
-// errNoCertificate is as for a key that has a password. A member of a quorum can follow all the same.
 var errNoCertificate = errors.New("the server's certificate cannot be used")
+
+// lacksCertificate reports whether the server's files are of no use to us, or the holder has refused them. A key may have a password, or the
+// files may be newer than what the servers have loaded. A member of a quorum can follow all the same.
+func lacksCertificate(err error) bool {
+	failure, _ := errors.AsType[*net.OpError](err)
+	return errors.Is(err, errNoCertificate) || failure != nil && failure.Op == "remote error" // That is how crypto/tls gives an alert.
+}

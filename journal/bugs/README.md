@@ -66,6 +66,7 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [mariadb-applier-deadlocks](mariadb-applier-deadlocks.md) | a MariaDB standby's parallel applier can wait for itself | open |
 | [stuck-standby-is-healthy](stuck-standby-is-healthy.md) | `health --strict` passes beside a standby that cannot take over | open |
 | [redis-writable-standby-keeps-its-writes](redis-writable-standby-keeps-its-writes.md) | a Redis standby keeps keys that no holder wrote | narrowed to what no look sees |
+| [mariadb-first-write-locks-standbys-out](mariadb-first-write-locks-standbys-out.md) | a new shard that is written to before any standby connects can hang for good | open |
 | [mariadb-crash-in-ddl-bars-a-start](mariadb-crash-in-ddl-bars-a-start.md) | a MariaDB primary that crashes with DDL logged behind a waiting commit does not start | open, narrowed |
 | [mariadb-retry-confirms-a-lost-row](mariadb-retry-confirms-a-lost-row.md) | a new MariaDB primary answers a retry by a row that only it has | open |
 | [mariadb-needs-a-rebuild](mariadb-needs-a-rebuild.md) | a MariaDB that is killed in its promotion has forked by its token | open |

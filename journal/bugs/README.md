@@ -13,6 +13,9 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [redis-standby-confirms-from-memory](redis-standby-confirms-from-memory.md) | just after a full copy, a standby confirms writes that a restart does not load | open |
 | [redis-retry-confirms-a-lost-write](redis-retry-confirms-a-lost-write.md) | from Redis 7.2, WAIT confirms a repeated write that changed nothing | open |
 | [pg-quorum-is-undercut](pg-quorum-is-undercut.md) | a PostgreSQL session can be confirmed with no standby | open for a session that asks for it |
+| [pg-link-is-not-exclusive](pg-link-is-not-exclusive.md) | another server can confirm commits in a member's name | open |
+| [pg-fork-started-by-hand](pg-fork-started-by-hand.md) | a standby that was written to, and then started without `hold`, passes for sound | narrowed |
+| [pg-reset-is-recycled](pg-reset-is-recycled.md) | a primary that was reset leads once its first record has been recycled | open |
 | [pg-cancelled-commit](pg-cancelled-commit.md) | a retry confirmed a commit whose wait for a standby was cancelled | open under the driver |
 | [pg-overridden-quorum](pg-overridden-quorum.md) | `alter system` let a primary commit alone for a second or two | narrowed to one check |
 | [redis-acl-load](redis-acl-load.md) | ACL LOAD locked the standbys out, and let a stranger confirm writes | narrowed to one check |
@@ -785,6 +788,10 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [mariadb-commits-stall](mariadb-commits-stall.md) | a MariaDB primary confirms nothing after a standby's restart | fixed |
 | [mariadb-login-ended-by-promotion](mariadb-login-ended-by-promotion.md) | a MariaDB standby that logs in during its holder's promotion fails to follow | fixed |
 | [pg-standby-misses-its-settings](pg-standby-misses-its-settings.md) | a PostgreSQL that is pointed at its holder just as it starts does not connect | fixed |
+| [pg-replay-outlasts-the-promotion](pg-replay-outlasts-the-promotion.md) | a standby with a minute of WAL to replay was killed, and the shard then waited for good | fixed |
+| [pg-promotion-meets-the-archive](pg-promotion-meets-the-archive.md) | an archive that hung, or had a later timeline, left a shard unled for good | fixed |
+| [pg-link-takes-the-last-slot](pg-link-takes-the-last-slot.md) | a standby could not be copied while another had the last replication slot | fixed |
+| [pg-steps-lower-no-limit](pg-steps-lower-no-limit.md) | the manual's steps to lower `max_connections` left the shard unled | fixed in the manual |
 | [rolling-restart-leaves-a-shard-unled](rolling-restart-leaves-a-shard-unled.md) | a brisk rolling restart makes a healthy shard wait | fixed with epochs |
 | [pg-suspect-cannot-be-cleared](pg-suspect-cannot-be-cleared.md) | a sound primary is condemned if its server cannot say that a new file is unused | ended with the example |
 | [tutorial-move-fails](tutorial-move-fails.md) | the tutorial's move failed | fixed |

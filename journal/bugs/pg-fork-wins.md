@@ -8,7 +8,7 @@
 
 **The fix.** Led data is a fork if its timeline has no signature, if that timeline has a record which follows no other, or if it last ran as a primary on another node's timeline. All three are read from [the files](../databases/postgres-files.md) before a start, and noted in `tenure.forked`, since the start erases the last. A server starts sealed, and is connected only once the end of its WAL lies in the holder's history. A fork is copied and never rewound. `tenure.adopt` is the way out.
 
-A reset passes unseen if more than `wal_keep_size` is then written by hand on the last primary, which recycles its record.
+A reset [passes unseen](pg-reset-is-recycled.md) if more than `wal_keep_size` is then written by hand on the last primary, which recycles its record.
 
 **The cost.** A start waits for the WAL to be read since the last checkpoint.
 

@@ -8,6 +8,6 @@
 
 **The fix.** A seal hides the archive and the delay, and the position comes from [the files](../databases/postgres-files.md). A standby that streams does not ask its archive. The table may fail without failing the promotion. A standby is restarted with its primary's limits. Each `recovery_`, `primary_` and `promote_` setting must be at its default unless it is known to be harmless, at every look. A `passfile` is read for each connection, and a full server is busy and not failed.
 
-**The cost.** A hung archive still holds up a promotion, which asks it for a free timeline.
+**The cost.** A promotion still [asks the archive](pg-promotion-meets-the-archive.md) for a free timeline.
 
 **The test.** `TestAcceptanceSettingsThatWouldStopAFailoverAreNamedOrOvercome`, `TestAcceptanceAChangedPassfileIsReadAgain` and `TestAcceptanceAPrimaryThatCannotBeCheckedForWantOfAConnectionIsBusy`.

@@ -4,7 +4,7 @@
 
 **Fixed for volumes that can be seen.** It was found by reading.
 
-**How it showed.** Two late mounts could have elected a laggard.
+**How it showed.** Two late mounts could have elected a laggard. A model tester then showed that with volumes which a script mounts, and 20 of 20 confirmed rows were missing.
 
 **The cause.** A missing directory passed for a lost disk.
 

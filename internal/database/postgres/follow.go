@@ -206,7 +206,28 @@ func (d *driver) checkFit(ctx context.Context, p *primary, conn session) (seen s
 	if err := p.checkDescent(seen.extent); err != nil {
 		return seen, err
 	}
+	if err := d.checkRestarted(ctx, p, seen.extent); err != nil {
+		return seen, err
+	}
 	return seen, d.checkFetched(p, seen.timeline)
+}
+
+// checkRestarted is for a run of the server that we have not linked before. The data may have been written to by hand, and then been started
+// as a standby, which erases the sign of that. Its last record then differs from the primary's, if the primary still has that WAL.
+func (d *driver) checkRestarted(ctx context.Context, p *primary, x extent) error {
+	if l := d.link.Load(); l != nil && l.postmaster == d.server.postmaster() {
+		return nil
+	}
+	switch err := p.checkSameWAL(ctx, d.server, x, x.last.start); {
+	case err == errOtherWAL && x.timeline != p.timeline: // The primary did not write that timeline, and may itself be the fork.
+		return fmt.Errorf("%w: its last WAL is not the holder's, so one of them has been written to by hand; move %s away if it is not needed",
+			database.ErrForeign, d.server.dir)
+	case err == errOtherWAL:
+		return errors.Join(err, d.server.noteFork(errors.New("it has WAL that no holder wrote")))
+	case !errors.Is(err, database.ErrNeedsRebuild): // Otherwise an archive may have it.
+		return err
+	}
+	return nil
 }
 
 // sharesAReignWith reports whether a history has a signature that the primary's has too.
@@ -238,8 +259,8 @@ func (d *driver) checkUnled(ctx context.Context, p *primary, x extent) error {
 		return fmt.Errorf("%w: it has the file %s, and another node leads", database.ErrForeign, adoption)
 	}
 	err := p.checkDescent(x)
-	if err == nil {
-		err = p.checkSameWAL(ctx, d.server, x)
+	if err == nil { // One image may have been made into many databases, with one identifier, and even the same last checkpoint.
+		err = p.checkSameWAL(ctx, d.server, x, 0)
 	}
 	if errors.Is(err, database.ErrNeedsRebuild) {
 		return fmt.Errorf("%w: it has never been led, and %s; move %s away if it is not needed", database.ErrForeign,

@@ -77,8 +77,16 @@ func (p *primary) checkDescent(x extent) error {
 	return nil
 }
 
-// checkSameWAL is for data that has no token. Its identifier proves little, since one image may have been made into many databases.
-func (p *primary) checkSameWAL(ctx context.Context, s *server, x extent) error {
+var errOtherWAL = needsRebuild("its last WAL is not the holder's")
+
+// checkSameWAL compares the replica's last segment with the primary's, from an offset on.
+func (p *primary) checkSameWAL(ctx context.Context, s *server, x extent, from uint64) error {
+	var written uint64
+	if err := p.conn.QueryRow(ctx, "select pg_current_wal_insert_lsn() - '0/0'").Scan(&written); err != nil {
+		return err
+	} else if x.last.end > written {
+		return errOtherWAL
+	}
 	r, err := s.readWAL(x.timeline, x.history)
 	if err != nil {
 		return err
@@ -87,14 +95,14 @@ func (p *primary) checkSameWAL(ctx context.Context, s *server, x extent) error {
 	if _, err := r.record(x.last.start); err != nil {
 		return err
 	}
-	from := r.segmentAt // The last record alone may be the same checkpoint in both.
+	from = max(from, r.segmentAt)
 	ours := make([]byte, r.at-from)
-	if _, err := r.segment.ReadAt(ours, 0); err != nil {
+	if _, err := r.segment.ReadAt(ours, int64(from-r.segmentAt)); err != nil {
 		return err
 	}
 	theirs, err := p.fetch(ctx, from, len(ours))
 	if err == nil && !bytes.HasPrefix(theirs, ours) {
-		return needsRebuild("its last WAL is not the holder's")
+		return errOtherWAL
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"syscall"
 
 	"tenure/internal/core/timing"
@@ -55,6 +56,9 @@ func (d *driver) takeOver(ctx context.Context, conn session, flaw error, p datab
 	if err := d.server.checkUnreplayed(ctx, conn, seen.extent); err != nil {
 		return err
 	}
+	if err := d.server.awaitReplay(ctx, conn, seen.last.end); err != nil {
+		return err
+	}
 	if err := p.Admit(seen.Reach); err != nil {
 		return err
 	}
@@ -67,16 +71,41 @@ func (d *driver) takeOver(ctx context.Context, conn session, flaw error, p datab
 	return errors.Join(os.RemoveAll(d.server.path(forkNote)), os.RemoveAll(d.server.path(adoption)), d.server.pin(), d.server.configure(uncovered))
 }
 
+// awaitReplay gives up while the server can still be left alone. A promotion that is cut short has it killed, and a quorum does not count
+// a standby that has restarted. One that cannot be asked has replayed all, or has a lock that only the promotion may end.
+func (s *server) awaitReplay(ctx context.Context, conn session, end uint64) error {
+	if conn == nil {
+		return nil
+	}
+	patience, cancel := mostOf(ctx)
+	defer cancel()
+	return until(ctx, func() (bool, error) {
+		var replayed uint64
+		switch err := conn.QueryRow(ctx, "select pg_last_wal_replay_lsn() - '0/0'").Scan(&replayed); {
+		case isBusy(err):
+			return true, nil
+		case err != nil || replayed >= end:
+			return true, err
+		case patience.Err() != nil:
+			return false, fmt.Errorf("it has yet to replay %d bytes of WAL", end-replayed)
+		}
+		return false, s.unblock(ctx, conn)
+	})
+}
+
 // leaveRecovery returns once the server writes a timeline that has our signature, and begins no earlier than the WAL ended.
 func (d *driver) leaveRecovery(ctx context.Context, conn session, postmaster int, before extent, ours signature) error {
 	known, err := d.server.signOnward(before.timeline, ours.String())
 	if err != nil {
 		return err
 	}
+	if err := os.WriteFile(d.server.path(requesting), nil, 0o600); err != nil {
+		return err
+	}
 	if err := d.server.configure(settings{"tenure.node": d.node, "restore_command": probeOnly(ctx, conn, known)}); err != nil {
 		return err
 	}
-	if err := d.server.requestPromotion(ctx, conn, postmaster); err != nil {
+	if err := cmp.Or(d.server.requestPromotion(ctx, conn, postmaster), os.Remove(d.server.path(requesting))); err != nil {
 		return err
 	}
 	err = until(ctx, func() (bool, error) {
@@ -99,14 +128,23 @@ func (d *driver) leaveRecovery(ctx context.Context, conn session, postmaster int
 	return err
 }
 
+// requesting is a file that is there from before recovery has the command of probeOnly until the promotion has been requested.
+const requesting = receipts + "requesting"
+
 // probeOnly returns the restore_command for a promotion. It lets the administrator's own fetch only the histories of timelines that are
 // unknown here, by which PostgreSQL finds a number that the archive lacks. The archive's copy of a known history has no signature.
+//
+// Until recovery has taken the request, which removes the file promote, it would head for such a timeline, so the command then finds none.
+// A history that it does find is kept, since each standby asks for it. An archive that hangs counts as one that is down.
 func probeOnly(ctx context.Context, conn session, known uint32) string {
 	theirs := coveredCommand(ctx, conn)
 	if theirs == "" {
 		return covers["restore_command"] + " exit 1"
 	}
-	return fmt.Sprintf(`%s case %%f in *.history) [ $((0x$(basename %%f .history))) -gt %d ] || exit 1;; *) exit 1;; esac; %s`, covers["restore_command"], known, theirs)
+	return fmt.Sprintf(`%s case %%f in *.history) [ $((0x$(basename %%f .history))) -gt %d ] || exit 1;; *) exit 1;; esac; `+
+		`while [ -e %s ]; do sleep 0.01; done; [ -e promote ] && exit 1; `+
+		`sh -c '%s' & p=$!; (sleep %g; kill -9 $p) & wait $p; r=$?; kill $!; [ $r = 0 ] && cp %%p pg_wal/%%f`,
+		covers["restore_command"], known, requesting, strings.ReplaceAll(theirs, "'", `'\''`), timing.ReplicaWait.Seconds())
 }
 
 // requestPromotion does what pg_ctl promote does if there is no session. A server removes that request when it starts, and the caller

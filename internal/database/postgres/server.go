@@ -131,12 +131,8 @@ func (s *server) isPrimary() bool { return s.postmaster() != 0 && !s.isStandby()
 // That may wait for ever, as for an archive or a standby that is lost. So it has three quarters of the time, and then becomes a crash.
 // It returns once no process is left but those of a standby that has been started since.
 func (s *server) stop(ctx context.Context, postmaster int) error {
-	orderly := ctx
-	if deadline, ok := ctx.Deadline(); ok {
-		var cancel context.CancelFunc
-		orderly, cancel = context.WithTimeout(ctx, time.Until(deadline)*3/4)
-		defer cancel()
-	}
+	orderly, cancel := mostOf(ctx)
+	defer cancel()
 	if postmaster != 0 {
 		s.beginShutdown(orderly, postmaster)
 		if until(orderly, func() (bool, error) { return !s.owns(postmaster), nil }) != nil {

@@ -142,6 +142,14 @@ func until(ctx context.Context, done func() (bool, error)) error {
 	}
 }
 
+// mostOf ends after three quarters of the time that ctx has left.
+func mostOf(ctx context.Context) (context.Context, context.CancelFunc) {
+	if deadline, ok := ctx.Deadline(); ok {
+		return context.WithTimeout(ctx, time.Until(deadline)*3/4)
+	}
+	return context.WithCancel(ctx)
+}
+
 // sqlState is the code of an error that the server has sent, and empty for any other.
 func sqlState(err error) string {
 	if sent, ok := errors.AsType[*pgconn.PgError](err); ok {

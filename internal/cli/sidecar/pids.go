@@ -221,6 +221,8 @@ func (db replica) keepFindingPids(ctx context.Context) (enough func()) {
 // isGone reports whether the database has no process left, and so cannot lead. The processes that were last named must be those that the
 // promotion has left, they and their descendants must have ended, and the pids hook must find no others. The hook may also fail, as when
 // the pid file has gone with its volume, since a database that has been started again is no primary.
+//
+// It is asked only while the stop hook fails. Nothing else would end the descendants that outlive the named processes, so it kills those.
 func (db replica) isGone() bool {
 	if db.Driven || len(db.named.instances()) == 0 {
 		return false
@@ -230,7 +232,11 @@ func (db replica) isGone() bool {
 		_ = db.findPids(context.Background()) // If it names one, that still runs. If not, nothing is known.
 		return false
 	}
-	if db.named.family.refresh(false); slices.ContainsFunc(db.named.family.all(), instance.runs) {
+	if db.named.family.refresh(false); slices.ContainsFunc(db.named.instances(), instance.runs) {
+		return false
+	}
+	if slices.ContainsFunc(db.named.family.all(), instance.runs) {
+		doom(db.named.family.halt())
 		return false
 	}
 	err := db.findPids(context.Background())

@@ -118,8 +118,7 @@ func (k *keeper) keepWatch(started func()) {
 		k.takeTurn()
 		isAlone()
 		if k.life.Err() == nil { // Once our life has ended, the database may belong to a later keeper.
-			k.inherit(past)
-			k.keepDown()
+			k.watchOnce(past)
 		}
 		k.db.demotions.look()
 		k.endTurn()
@@ -128,6 +127,15 @@ func (k *keeper) keepWatch(started func()) {
 	defer k.endTurn()
 	k.inherit(past)
 	k.resolveDoubt(func() bool { return true })
+}
+
+// watchOnce is called with the turn, for which it may have waited behind a reading's trial of the demote hook. It does not run that hook
+// again at once, since the lease that follows the reading would have to wait for it.
+func (k *keeper) watchOnce(p *past) {
+	k.inherit(p)
+	if k.db.Driven || k.inDoubt() || p.isPending() || client.Now().Sub(k.demotedAt) >= checkEvery {
+		k.keepDown()
+	}
 }
 
 // demoteFirst demotes the database at the start, since it may have been left leading with no watchdog. Most likely it is a standby, perhaps

@@ -124,7 +124,11 @@ class Agent:
     async def _declare_after_an_upgrade(self) -> None:
         while self._cluster.version < 11:
             await asyncio.sleep(discovery.DESCRIBE_EVERY)
-        await self._declare()
+        while self._undeclared and not self.ended.is_set():
+            try:
+                return await self._declare()
+            except Refused as refusal:  # To end the node would stop every shard of every node that has the same mistake, all at once.
+                self._log.error(f"some quorums are not declared, since the upgraded cluster has refused them: {refusal}", None)
 
     def _candidacy(self, shard: str) -> dict[str, Any]:
         return {"shard": shard} | (self._undeclared.pop(shard, {}) if self._cluster.version >= 11 else {})

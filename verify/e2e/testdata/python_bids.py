@@ -4,7 +4,7 @@ from typing import Any
 from unittest import mock
 
 from python_world import TOKEN, World, play
-from tenure_client import Quorum, ReplicaDown, for_vacancy, positions
+from tenure_client import Quorum, Refused, ReplicaDown, for_vacancy, positions
 
 
 def bids(w: World) -> list[Any]:
@@ -152,6 +152,17 @@ async def a_quorum_is_declared_once_the_cluster_takes_it(w: World, version: int)
     assert [request["candidacies"] for request in w.requests("node/stand")] == ([declared] if version == 11 else [plain, declared])
 
 
+async def a_quorum_that_is_refused_after_an_upgrade_ends_no_lease(w: World) -> None:
+    async def refuse(_: Any) -> Any:
+        raise Refused("INVALID", "that is no name")
+
+    w.version = 10
+    node = await w.leading(quorums={"s": Quorum(["n", " m"], 2)})
+    w.version, w.config, w.instead = 11, 2, {"node/stand": refuse}
+    await w.keeps(node, 3)
+    assert len(w.requests("node/stand")) == 2
+
+
 play(it_bids_what_is_read, 5, False, {"position": 5})
 play(it_bids_what_is_read, 5, True, {"position": 5, "ordered": True})
 play(it_bids_what_is_read, (0, 5), True, {"epoch": 0, "position": 5})
@@ -173,3 +184,4 @@ play(a_restart_ends_a_lease_that_has_come_unseen, True)
 play(a_restart_in_a_promotion_ends_no_lease)
 play(a_quorum_is_declared_once_the_cluster_takes_it, 10)
 play(a_quorum_is_declared_once_the_cluster_takes_it, 11)
+play(a_quorum_that_is_refused_after_an_upgrade_ends_no_lease)

@@ -16,9 +16,16 @@ import (
 	"time"
 )
 
+func TestAcceptanceHAProxyKeepsWritersFromStandbysAcrossAReload(t *testing.T) { reloadHAProxy(t) }
+
+// HAProxy disables a server whose name is not in DNS, once it has held the last address for long enough. A standby is the first backup.
+func TestAcceptanceHAProxysBackupsKeepWritersFromStandbysToo(t *testing.T) {
+	reloadHAProxy(t, " resolvers dns", " disabled", "db-1-fixed db-1.internal", "db-1-fixed db-2.internal", "db-2-fixed db-2.internal", "db-2-fixed db-1.internal")
+}
+
 // Each machine is a health port, and a database that says its number and then listens. The first is the primary. The standbys' checks
-// wait for the test, so that HAProxy has yet to learn of them.
-func TestAcceptanceHAProxyKeepsWritersFromStandbysAcrossAReload(t *testing.T) {
+// wait for the test, so that HAProxy has yet to learn of them. The edits are pairs of old and new text in the file.
+func reloadHAProxy(t *testing.T, edits ...string) {
 	c := newCluster(t)
 	var slowStandbys atomic.Bool
 	var failures, passes atomic.Int32 // The primary fails that many checks, as if their packets were lost.
@@ -46,7 +53,8 @@ func TestAcceptanceHAProxyKeepsWritersFromStandbysAcrossAReload(t *testing.T) {
 		}()
 	}
 	config := c.dir + "/haproxy.cfg"
-	check(t, os.WriteFile(config, []byte(strings.NewReplacer(replacements...).Replace(string(must(os.ReadFile(root+"/deploy/haproxy.cfg"))))), 0o600))
+	text := strings.NewReplacer(edits...).Replace(string(must(os.ReadFile(root + "/deploy/haproxy.cfg"))))
+	check(t, os.WriteFile(config, []byte(strings.NewReplacer(replacements...).Replace(text)), 0o600))
 	cmd := exec.Command("/usr/sbin/haproxy", "-W", "-db", "-f", config)
 	cmd.Dir = c.dir
 	proxy := start(t, cmd)

@@ -232,11 +232,12 @@ func (db replica) isGone() bool {
 		_ = db.findPids(context.Background()) // If it names one, that still runs. If not, nothing is known.
 		return false
 	}
-	if db.named.family.refresh(false); slices.ContainsFunc(db.named.instances(), instance.runs) {
+	kin := &db.named.family
+	if kin.refresh(false); slices.ContainsFunc(db.named.instances(), instance.runs) {
 		return false
 	}
-	if slices.ContainsFunc(db.named.family.all(), instance.runs) {
-		doom(db.named.family.halt())
+	if slices.ContainsFunc(kin.all(), instance.runs) {
+		doom(kin.halt())
 		return false
 	}
 	err := db.findPids(context.Background())

@@ -724,6 +724,7 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [watching-delays-a-promotion](watching-delays-a-promotion.md) | the watching of standbys made a failover wait for the demote hook up to three times | fixed, but for a demotion that is under way |
 | [upgrade-ends-python-nodes](upgrade-ends-python-nodes.md) | an upgrade ended every Python node whose declared quorum had a mistake | fixed |
 | [haproxys-backups-count-as-one](haproxys-backups-count-as-one.md) | the shipped HAProxy file did not hold writers back once it ran on its backups | fixed |
+| [reaped-process-runs-again](reaped-process-runs-again.md) | a process that had ended counted as running while it was being reaped | fixed |
 | [failed-pids-hook-proves-a-death](failed-pids-hook-proves-a-death.md) | after a restart in a promotion, the end of the old processes passed for the database's | fixed |
 | [killed-promotion-counts-as-answered](killed-promotion-counts-as-answered.md) | a promote hook whose command was killed counted as having failed by itself | fixed |
 | [unreadable-process-counts-as-dead](unreadable-process-counts-as-dead.md) | a hold with no free file took its primary for dead, and neither demoted nor killed it | fixed |

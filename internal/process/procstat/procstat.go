@@ -12,15 +12,15 @@ import (
 // ErrEnded is the only error that shows a process to have ended.
 var ErrEnded error = syscall.ESRCH
 
-// Read returns ErrEnded for a zombie too, since in a container there may be nobody to reap it. If /proc cannot be read, as when this process
-// has no free file, it asks the kernel in a way that needs none.
+// Read returns ErrEnded for a zombie too, since in a container there may be nobody to reap it, and for one that is just being reaped.
+// If /proc cannot be read, as when this process has no free file, it asks the kernel in a way that needs none.
 func Read(pid int) (stat procfs.ProcStat, err error) {
 	p, err := procfs.NewProc(pid)
 	if err == nil {
 		stat, err = p.Stat()
 	}
 	switch {
-	case pid < 1, err == nil && stat.State == "Z" && stat.NumThreads <= 1, err != nil && syscall.Kill(pid, 0) == syscall.ESRCH:
+	case pid < 1, err == nil && (stat.State == "Z" || stat.State == "X") && stat.NumThreads <= 1, err != nil && syscall.Kill(pid, 0) == syscall.ESRCH:
 		return procfs.ProcStat{}, ErrEnded
 	case err != nil:
 		return procfs.ProcStat{}, fmt.Errorf("look at process %d: %v", pid, err) // It is not wrapped, so that it cannot match ErrEnded.

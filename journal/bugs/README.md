@@ -9,6 +9,10 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 |---|---|---|
 | [max-lag-is-no-bound](max-lag-is-no-bound.md) | a holder that is cut off writes beyond its bound | open |
 | [positions-can-mislead](positions-can-mislead.md) | a position can be of another history | narrowed |
+| [empty-members-start-a-shard](empty-members-start-a-shard.md) | empty members got the first grant beside one that had data | fixed after a restore; open at an adoption |
+| [unread-reign-is-lost](unread-reign-is-lost.md) | a holder that dies before its first reading leaves its reign unknown | open |
+| [parted-server-revokes-nothing](parted-server-revokes-nothing.md) | a lapsed lease resumes, though a server shows lost history | open |
+| [review-waits-for-a-slow-voter](review-waits-for-a-slow-voter.md) | a server with a failing disk takes minutes to replace | open |
 | [restore-forgets-later-safeguards](restore-forgets-later-safeguards.md) | a restore forgets a quorum or the failsafe that came after the backup | narrowed |
 | [redis-standby-confirms-from-memory](redis-standby-confirms-from-memory.md) | just after a full copy, a standby confirms writes that a restart does not load | open |
 | [redis-retry-confirms-a-lost-write](redis-retry-confirms-a-lost-write.md) | from Redis 7.2, WAIT confirms a repeated write that changed nothing | open |
@@ -159,6 +163,7 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 | [unset-quorum-loses-writes](unset-quorum-loses-writes.md) | a shard that was added with a member off had no quorum in the cluster | fixed |
 | [first-choice-has-no-quorum](first-choice-has-no-quorum.md) | a laggard won the first choice, or the first after a restore | fixed |
 | [empty-standby-wipes-the-primary](empty-standby-wipes-the-primary.md) | with no quorum, an empty standby won and the primary copied it | fixed |
+| [upgrade-reads-no-holder](upgrade-reads-no-holder.md) | on a quiet cluster, the upgrade had no holder read | fixed |
 | [former-primary-boots-first](former-primary-boots-first.md) | with no quorum, a former primary led and its successor's reign was erased | fixed |
 | [misspelt-shard-leads-beside-its-primary](misspelt-shard-leads-beside-its-primary.md) | one typing mistake made two primaries | fixed |
 | [final-position-is-passed](final-position-is-passed.md) | a final position counted though a replica had more of that epoch | fixed |

@@ -15,7 +15,7 @@ var seams = []string{
 	"keyspace.Write",
 	"lineage.after",
 	"orders.Move", "orders.NoteDone",
-	"placement.awaitsReading", "placement.choiceFor", "placement.countMiss",
+	"placement.New", "placement.Tick", "placement.awaitsReading", "placement.choiceFor", "placement.countMiss",
 	"records.DoubtRecords", "records.Outlast", "records.RecordEnd", "records.editRecord", "records.takeReport",
 	"registry.Apply", "registry.NewTable", "registry.grant",
 	"state.ban",

@@ -94,7 +94,7 @@ func (c *Chooser) ballotOf(now mono.Instant, v *vacancy, bids []bid, invitee *bi
 	all.Vacancy = succession.Vacancy{
 		Record: c.leaderState.CopyRecord(v.shard, &c.scratch.record), Offers: all.Offers[:0], Ceiling: c.ceiling(s), Fresh: s.LastToken() == 0, Lag: c.leaderState.MaxLag(v.shard),
 		NeedsSecond: c.leaderState.PinnedTo(s) != 0 && !s.Continuous && len(s.Candidates)+len(s.Kept()) > 1,
-		Declared:    c.leaderState.Declared(v.shard),
+		Declared:    c.leaderState.Declared(v.shard), HistoryLost: c.leaderState.FirstRevision() != 0,
 	}
 	if all.Lag != nil && (all.Exact || c.planned(now, v) && c.hasSay(now, s, s.Candidate(s.LastHolder))) {
 		all.Lag = nil // Planned work loses nothing. The bound takes over only after a holder that has merely stopped.
@@ -133,7 +133,7 @@ func (c *Chooser) addOffer(now mono.Instant, all *ballot, v *vacancy, s *lease.S
 	ruled := succession.Offer{Reading: b.reading, Unsure: b.unsure, Had: failed.had(b.reading)}
 	ruled.Node, ruled.Restarted = n.Name, all.Quorum.Set() && c.leaderState.RestartedSinceRead(all.Record, b.node)
 	// The backup may be older than the failover for which it was drained. Or that was before version 9, when a drain stood for a mark.
-	ruled.Suspect = n.Drained && (all.Fresh && c.leaderState.FirstRevision() != 0 || c.leaderState.Upgraded() && b.node != s.LastHolder && !all.Names(n.Name))
+	ruled.Suspect = n.Drained && (all.Fresh && all.HistoryLost || c.leaderState.Upgraded() && b.node != s.LastHolder && !all.Names(n.Name))
 	ruled.Foreign = all.Kind == succession.None && v.noteForeign(c.leaderState, b.reading.Epoch)
 	switch {
 	case candidate.Unfit:

@@ -52,6 +52,7 @@ type Chooser struct {
 	reachable func(lease.NodeID) bool
 	unseen    lease.ShardID // The shards up to this one were there at the election, and have yet to be surveyed.
 	history   uint64        // The table's first revision, when that survey began.
+	thin      bool          // The table then kept thin records.
 
 	vacancies byShard[vacancy]
 	dormant   dormant
@@ -105,7 +106,7 @@ type wait struct {
 // New returns a Chooser that will find the table's vacancies, moves and bounds over its first few calls.
 func New(now mono.Instant, leaderState *registry.LeaderState, reachable func(lease.NodeID) bool) *Chooser {
 	c := &Chooser{
-		leaderState: leaderState, reachable: reachable, unseen: leaderState.LastShard(), history: leaderState.FirstRevision(), meter: meter{keptUpAt: now},
+		leaderState: leaderState, reachable: reachable, unseen: leaderState.LastShard(), history: leaderState.FirstRevision(), thin: leaderState.KeepsThinRecords(), meter: meter{keptUpAt: now},
 		moving: map[lease.ShardID]bool{}, respites: map[lease.ShardID]respite{},
 		troubles: troubles{of: map[lease.ShardID]*trouble{}, restless: map[lease.ShardID]bool{}},
 		wishes:   map[lease.ShardID]*wish{}, inquiries: map[lease.ShardID]*inquiry{}, news: &wire.Reported{},
@@ -234,6 +235,9 @@ func vacant(s *lease.Shard) bool { return s.Vacant() }
 func (c *Chooser) Tick(now mono.Instant) {
 	if first := c.leaderState.FirstRevision(); first != c.history { // Every quorum needs a fresh reading.
 		c.history, c.unseen = first, c.leaderState.LastShard()
+	}
+	if thin := c.leaderState.KeepsThinRecords(); thin != c.thin { // An upgrade changes no shard, and yet holders must be read.
+		c.thin, c.unseen = thin, c.leaderState.LastShard()
 	}
 	c.noteTerms(false)
 	c.window.expire(now, c.leaderState.Backlog())

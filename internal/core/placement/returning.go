@@ -75,7 +75,7 @@ func (c *Chooser) allReadmitted(now mono.Instant, offers []offer) bool {
 // awaitsStrangers reports whether the shard has been led in a history that is lost, and nothing says which replicas it had. That is so if it
 // is newer than the backup, or the backup names none.
 func (c *Chooser) awaitsStrangers(now mono.Instant, v *vacancy, all *ballot, best *offer) bool {
-	led := all.Restored || all.Fresh && c.leaderState.FirstRevision() != 0 && all.of(best.node).Epoch > 0
+	led := all.Restored || all.Fresh && all.HistoryLost && all.of(best.node).Epoch > 0
 	return led && len(all.Marks) == 0 && !all.Quorum.Set() && all.Declared == nil && now.Sub(v.concludedAt) < maxReturnWait
 }
 

@@ -39,6 +39,8 @@ type Vacancy struct {
 	// Ceiling is the highest token that the shard can have had. If Fresh, the cluster knows of no lease of the shard's own.
 	Ceiling uint64
 	Fresh   bool
+	// HistoryLost says that the cluster has been restored or has given up history, so that even a Fresh shard may have been led.
+	HistoryLost bool
 	// Lag is the max_lag that is in force, if any.
 	Lag *uint64
 	// NeedsSecond says that a pause keeps the shard for a holder that has restarted, and that there are other replicas.

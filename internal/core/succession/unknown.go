@@ -30,7 +30,7 @@ func (v *Vacancy) unknownTo(o *Offer) (Obstacle, string) {
 }
 
 // missingFrom returns a member that has yet to vouch for an offer, if a declared quorum needs one. Nobody has kept track of the members'
-// restarts, so all are needed. But if a shard has never been led, n-k+1 empty members show that no write has been confirmed.
+// restarts, so all are needed. But if a shard is known never to have been led, n-k+1 empty members show that no write has been confirmed.
 func (v *Vacancy) missingFrom(q Quorum, o *Offer) (missing string) {
 	votes := 0
 	for _, member := range q.Members {
@@ -41,7 +41,7 @@ func (v *Vacancy) missingFrom(q Quorum, o *Offer) (missing string) {
 		}
 	}
 	empty := !slices.ContainsFunc(v.Offers, func(o Offer) bool { return !o.utmost().IsZero() })
-	if v.Fresh && !v.Restored && empty && votes >= q.Needs() {
+	if v.Fresh && !v.HistoryLost && empty && votes >= q.Needs() {
 		return ""
 	}
 	return missing

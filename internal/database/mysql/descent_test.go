@@ -5,6 +5,7 @@ package mysql
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -344,4 +345,18 @@ func damagedRelayLogIsNoTornEnd(a, b, c *replica) {
 		b.t.Fatalf("it is at %v, and had confirmed %v", p, known)
 	}
 	b.fails(b.promote(6, client.Position{}), errStopped)
+}
+
+func firstStandbyComesAfterTwoCommits(a, b *replica) {
+	a.lead(5)
+	application, committed := a.login("app", ""), make(chan error)
+	for n := range 2 {
+		go func() {
+			_, err := application.ExecContext(a.ctx(), "INSERT INTO app.written VALUES (?)", n)
+			committed <- err
+		}()
+		a.await(fmt.Sprint("count(*) > ", n, " FROM information_schema.processlist WHERE time_ms > 200 AND info LIKE 'INSERT%'"))
+	}
+	b.must(b.follow(a, 5))
+	a.must(errors.Join(<-committed, <-committed))
 }

@@ -66,6 +66,10 @@ func TestMariaDB(t *testing.T) {
 	if err := errors.Join(rig.Run(exec.Command("mariadb-install-db", append(flags(empty), "--skip-test-db")...)), rig.Run(users)); err != nil {
 		t.Fatal(err)
 	}
+	t.Run("the first standby comes after two commits", func(t *testing.T) {
+		t.Parallel()
+		firstStandbyComesAfterTwoCommits(newReplica(t, "a", empty), newReplica(t, "b", empty))
+	})
 	for name, story := range map[string]func(a, b, c *replica){
 		"a standby counts what it has received":            standbyCountsWhatItHasReceived,
 		"a standby that crashes keeps what it confirmed":   crashedStandbyKeepsWhatItConfirmed,

@@ -58,7 +58,7 @@ func (v *visit) checkSource(ours history, holder *visit, theirs history) error {
 	origin, hasTables := holder.originOf(theirs), v.hasTables()
 	switch {
 	case hasTables && len(held) > 0 && origin != noTables: // It is a backup from before the first promotion.
-	case v.fingerprint() == origin && (len(held) > 0 || holder.logsFromTheStart()):
+	case v.fingerprint() == origin && (len(held) > 0 || theirs.hasOnlyLed() || holder.logsFromTheStart()):
 	case hasTables:
 		return fmt.Errorf("%w; if it is a backup of the primary, set its gtid_slave_pos to the backup's", database.ErrForeign)
 	default:
@@ -66,6 +66,10 @@ func (v *visit) checkSource(ours history, holder *visit, theirs history) error {
 	}
 	return nil
 }
+
+// hasOnlyLed reports whether a primary has all of its transactions from its own log. That needs no look at the log, which would wait
+// behind any commit that is waiting for this very standby.
+func (h history) hasOnlyLed() bool { return h.leads() && len(h.applied) == 0 && len(h.gap) == 0 }
 
 // logsFromTheStart is false for a server that was restored from a backup, or whose log was reset.
 func (v *visit) logsFromTheStart() bool {

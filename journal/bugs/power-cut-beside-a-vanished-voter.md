@@ -13,3 +13,8 @@ committed. But the sixth might be a leader with forgotten acknowledgements in ha
 **What to do.** If no disk has been rolled back, run `tenure cluster accept-risk`.
 
 **The test.** `TestAllReturnFromAPowerCutAndServeThoughOneVoterHasVanished` and `TestAllReturnFromAPowerCutAndServeThoughOneThatLeftHasGone` in `internal/core/replica`.
+
+## A damaged voter
+
+[A census does not excuse damaged data](census-excuses-a-voter.md), so one damaged identity file after a power cut makes the others wait too. That brings back the symptom of [seat-counts-as-a-configuration](seat-counts-as-a-configuration.md), by another cause.
+It can be narrowed. If the aside's log can still be read to its end, a census could excuse it wherever some answer has reached that end. That has not been built.

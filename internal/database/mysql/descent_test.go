@@ -10,9 +10,11 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 
 	"tenure/client"
 	"tenure/internal/database"
+	"tenure/verify/known"
 )
 
 func (r *replica) examine() error { return database.Examine(r.ctx(), r, r, twoOfThree) }
@@ -347,16 +349,35 @@ func damagedRelayLogIsNoTornEnd(a, b, c *replica) {
 	b.fails(b.promote(6, client.Position{}), errStopped)
 }
 
-func firstStandbyComesAfterTwoCommits(a, b *replica) {
-	a.lead(5)
-	application, committed := a.login("app", ""), make(chan error)
+// commitTwice returns once two commits wait for a standby.
+func (r *replica) commitTwice() <-chan error {
+	application, committed := r.login("app", ""), make(chan error, 2)
 	for n := range 2 {
 		go func() {
-			_, err := application.ExecContext(a.ctx(), "INSERT INTO app.written VALUES (?)", n)
+			_, err := application.ExecContext(r.t.Context(), "INSERT INTO app.written VALUES (?)", n)
 			committed <- err
 		}()
-		a.await(fmt.Sprint("count(*) > ", n, " FROM information_schema.processlist WHERE time_ms > 200 AND info LIKE 'INSERT%'"))
+		r.await(fmt.Sprint("count(*) > ", n, " FROM information_schema.processlist WHERE time_ms > 200 AND info LIKE 'INSERT%'"))
 	}
+	return committed
+}
+
+func firstStandbyComesAfterTwoCommits(a, b *replica) {
+	a.lead(5)
+	committed := a.commitTwice()
 	b.must(b.follow(a, 5))
 	a.must(errors.Join(<-committed, <-committed))
+}
+
+func blankStandbyComesAfterAFailoverAndTwoCommits(a, b, blank *replica) {
+	bug := known.Sometimes(a.t, "mariadb-first-write-locks-standbys-out")
+	a.lead(5, b)
+	a.write(7)
+	a.kill()
+	b.lead(6)
+	b.commitTwice()
+	holder := database.Holder{Route: client.Route{Address: b.address(), Token: 6}}
+	if err := blank.Follow(blank.within(3*time.Second), holder); err != nil {
+		bug.Errorf("it does not follow: %v", err)
+	}
 }

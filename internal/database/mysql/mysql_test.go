@@ -70,6 +70,10 @@ func TestMariaDB(t *testing.T) {
 		t.Parallel()
 		firstStandbyComesAfterTwoCommits(newReplica(t, "a", empty), newReplica(t, "b", empty))
 	})
+	t.Run("a blank standby comes after a failover and two commits", func(t *testing.T) {
+		t.Parallel()
+		blankStandbyComesAfterAFailoverAndTwoCommits(newReplica(t, "a", empty), newReplica(t, "b", empty), newReplica(t, "c", empty))
+	})
 	for name, story := range map[string]func(a, b, c *replica){
 		"a standby counts what it has received":            standbyCountsWhatItHasReceived,
 		"a standby that crashes keeps what it confirmed":   crashedStandbyKeepsWhatItConfirmed,

@@ -147,6 +147,7 @@ Each bug has a page: how it showed, its cause, the fix and its test, what that c
 
 | bug | what went wrong | now |
 |---|---|---|
+| [pg-rebuild-outruns-the-start](pg-rebuild-outruns-the-start.md) | a crashed fork was copied whole, though it could have been rewound | fixed |
 | [can-stop-approves-an-unled-shard](can-stop-approves-an-unled-shard.md) | `can-stop` approved the only complete standby of a shard that had no primary | fixed |
 | [can-stop-approves-a-splitting-holder](can-stop-approves-a-splitting-holder.md) | `can-stop` approved the holder of a shard that was being split | fixed |
 | [refusal-names-another-teams-node](refusal-names-another-teams-node.md) | a refusal told one team of another team's node | fixed |

@@ -349,6 +349,13 @@ func (d *driver) diagnose(ctx context.Context, p *primary) error {
 // PrepareRebuild gives the hook the directory, the holder's port and the identifier by which to check both. A rewind would take forked
 // data for a copy of the holder's up to the end of their common timeline.
 func (d *driver) PrepareRebuild(ctx context.Context, holder database.Holder) ([]string, error) {
+	// Data that has crashed can be rewound only after a server has run on it and stopped in good order. Otherwise it is copied whole.
+	if d.server.awaitStart(ctx) == nil { // That start may have been of the run which crashed.
+		_ = d.start(ctx) // Data that cannot be started is copied.
+	}
+	if err := d.server.awaitStart(ctx); err != nil {
+		return nil, fmt.Errorf("it is still starting: %w", err)
+	}
 	p, err := d.meet(ctx, holder)
 	if err != nil {
 		return nil, err

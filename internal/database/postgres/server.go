@@ -217,7 +217,22 @@ func (s *server) start(prepare func() error) error {
 func (s *server) isStarting() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.starting && s.failure == nil && !strings.Contains(s.lockFile(), "\nready")
+	return s.starting && s.failure == nil && !s.isReady()
+}
+
+// isReady reports whether the server takes sessions. A crash leaves a lock file that says so.
+func (s *server) isReady() bool {
+	return s.postmaster() != 0 && strings.Contains(s.lockFile(), "\nready")
+}
+
+// awaitStart returns once no start is under way that could yet bring the server up.
+func (s *server) awaitStart(ctx context.Context) error {
+	return until(ctx, func() (bool, error) {
+		s.mu.Lock()
+		starting := s.starting
+		s.mu.Unlock()
+		return !starting || s.isReady() || s.isStarved(), nil
+	})
 }
 
 func (s *server) runStartCommand() {
